@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden.detection;
 
+import lamplighter.protocol.state.cluster.Timings;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -155,13 +157,14 @@ public final class BeatScanner {
         boolean slow = context.bucketHealth().isSlow();
         return busy.size() < Math.ceilDiv(slow ? MOST_SLOW_CALLS : MOST_CALLS, sharers)
                 && !isBusyWith(observed)
-                && (!slow || pacer.takeTurn(slowRate(sharers)))
+                && pacer.takeTurn(rate(slow, sharers))
                 && busy.add(observed.box);
     }
 
-    private double slowRate(int sharers) {
-        double all = follower.roster().timings().sealRate(table.onTime());
-        return wroteTheMark.getAsBoolean() ? all : BACKUPS_SHARE * all / sharers;
+    private double rate(boolean slow, int sharers) {
+Timings timings = follower.roster().timings();
+double all = slow ? timings.sealRate(table.onTime()) : timings.spareRate();
+return wroteTheMark.getAsBoolean() || (!slow && sharers == 1) ? all : BACKUPS_SHARE * all / sharers;
     }
 
     private void end(ObservedBeat observed) {
