@@ -211,7 +211,7 @@ public final class Holdings {
         Roster roster = expected.get();
         List<Roster.Move> moves = roster.movesSince(reconciled);
         int[] standbys = roster.standbysSince(reconciled).toArray();
-        int requests = requestsFor(roster, moves, standbys);
+        int requests = requestsFor(roster, moves, standbys.length);
         budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
         reconciled = roster;
         access.rosterChanged();
@@ -263,9 +263,8 @@ public final class Holdings {
     }
 
     /** What the moves and the standbys' reads cost the whole fleet. */
-    private int requestsFor(Roster roster, List<Roster.Move> moves, int[] standbys) {
-// Wardens read each silent box's beat, and then seal it.
-int requests = standbys.length + 2 * (int) IntStream.of(standbys).map(roster::heirNumber).distinct().count();
+    private int requestsFor(Roster roster, List<Roster.Move> moves, int standbys) {
+        int requests = standbys;
         for (Roster.Move move : moves) {
             boolean known = roster.blankOf(move) != null || reconciled.standbyNumber(move.slot()) == move.to();
             requests += known ? 1 : 2;

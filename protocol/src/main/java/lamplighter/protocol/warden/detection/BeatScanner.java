@@ -1,7 +1,5 @@
 package lamplighter.protocol.warden.detection;
 
-import lamplighter.protocol.state.cluster.Timings;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -157,14 +155,13 @@ public final class BeatScanner {
         boolean slow = context.bucketHealth().isSlow();
         return busy.size() < Math.ceilDiv(slow ? MOST_SLOW_CALLS : MOST_CALLS, sharers)
                 && !isBusyWith(observed)
-                && pacer.takeTurn(rate(slow, sharers))
+                && (!slow || pacer.takeTurn(slowRate(sharers)))
                 && busy.add(observed.box);
     }
 
-    private double rate(boolean slow, int sharers) {
-Timings timings = follower.roster().timings();
-double all = slow ? timings.sealRate(table.onTime()) : timings.spareRate();
-return wroteTheMark.getAsBoolean() || (!slow && sharers == 1) ? all : BACKUPS_SHARE * all / sharers;
+    private double slowRate(int sharers) {
+        double all = follower.roster().timings().sealRate(table.onTime());
+        return wroteTheMark.getAsBoolean() ? all : BACKUPS_SHARE * all / sharers;
     }
 
     private void end(ObservedBeat observed) {
