@@ -43,6 +43,7 @@ and at 600 boxes takes 20 s to double it again. In the third row, about 27 throt
 
 - A copy was a create, so a late one could hide the loss of that binding in the target. `Vacancies` makes it two steps, for one more put.
 - A false 404 on the second step then passed for "somebody else has copied it", and the move ended without that binding. The refusal is now confirmed by a read, and only a listing of the target says what is done.
+- Two false 404s in a row made `ClusterBucket` look for a cluster at the top, and a running box then halted the fleet. A listing now confirms each.
 - In an emptied bucket, `recover` works at the top, while running nodes stayed under their root. They now go to the top too.
 - The model at first held in 24 million states without ever ending a move: a label on a `for` loop skips its start. The variants that must fail showed it.
 

@@ -88,6 +88,7 @@ class ClusterMoveIT {
 
         String owner = last.path("box").asText();
         nodes.get(owner).kill();
+        awaitLog(nodes.get(owner), "sealed_self"); // Its guard was told where the beat is.
         JsonNode next = edge.served(
                 HOSTNAMES.getFirst(), answer -> !answer.path("box").asText().equals(owner));
         assertThat(next.path("count")).isEqualTo(last.path("count"));

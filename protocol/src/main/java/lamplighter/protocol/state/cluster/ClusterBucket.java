@@ -118,19 +118,7 @@ public final class ClusterBucket implements Bucket {
                 found = placeOf(cluster);
             }
         };
-        read(
-                Cluster.KEY,
-                _ -> {},
-                follow,
-                () -> ifMissing(Cluster.KEY, () -> ifMissing(Cluster.COPY_KEY, () -> found = whole)));
-    }
-
-    private void ifMissing(String key, Runnable then) {
-        CheckedGet.send(whole, key, null, result -> {
-            if (result instanceof GetResult.Missing) {
-                then.run();
-            }
-        });
+        read(Cluster.KEY, _ -> {}, follow, () -> read(Cluster.COPY_KEY, _ -> {}, follow, () -> found = whole));
     }
 
     private Bucket placeOf(Cluster cluster) {
@@ -141,8 +129,9 @@ public final class ClusterBucket implements Bucket {
                 : new PrefixedBucket(whole, cluster.root());
     }
 
+    /** After a false 404 it would look for the cluster at the top, and find it lost. */
     private void read(String key, Consumer<Failure> failed, Consumer<Cluster> read, Runnable unreadable) {
-        whole.get(key, null, result -> {
+        CheckedGet.send(whole, key, null, result -> {
             switch (result) {
                 case Failure failure -> failed.accept(failure);
                 case GetResult.Found object ->

@@ -232,6 +232,20 @@ class ClusterMoveTest extends Incident {
     }
 
     @Test
+    void falseMissesOfTheClusterObjectAsNodesArriveHaltNobody() {
+        start();
+        Command mover = move(SECOND);
+        runUntil(() -> cluster().address().equals(SECOND));
+        fleet.store().suffer(RequestFault.FALSE_404, 0.7, seconds(30));
+
+        runUntil(mover::isOver);
+        runFor(40);
+
+        assertThat(count(Event.DAMAGE_FOUND)).isZero();
+        everythingIsServed();
+    }
+
+    @Test
     void falseMissesLeaveNothingBehind() {
         start(3, 60, 60, Settings.DEFAULT);
         cluster().add(SECOND, OPAQUE);
