@@ -33,6 +33,11 @@ record FleetView(ControlPlane control) implements Fleet {
     }
 
     @Override
+    public String releaseOf(Member member) {
+        return control.releaseOf(member);
+    }
+
+    @Override
     public Router.@Nullable Holder holder(int slot) {
         return control.router().holder(slot);
     }

@@ -23,6 +23,10 @@ public interface Fleet {
     /** Whether the member's word is current at this edge. */
     boolean hears(Member member);
 
+    default String releaseOf(Member member) {
+        return member.profile().version();
+    }
+
     /** Where requests for the slot go now, or null if it is dark. */
     @Nullable
     Holder holder(int slot);

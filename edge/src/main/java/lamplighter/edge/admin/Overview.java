@@ -97,7 +97,7 @@ record Overview(
                         fleet.hears(member),
                         loads.getOrDefault(member.incarnation(), 0),
                         member.profile().address(),
-                        member.profile().version()))
+                        fleet.releaseOf(member)))
                 .toList();
     }
 

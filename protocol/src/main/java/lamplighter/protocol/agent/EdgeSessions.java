@@ -46,6 +46,8 @@ final class EdgeSessions {
 
         Usage usage();
 
+        String release();
+
         Collection<Holding> holdings();
 
         @Nullable
@@ -343,7 +345,7 @@ final class EdgeSessions {
                     && !source.usage().equals(toldUse)) {
                 toldUse = source.usage();
                 toldUseAt = context.now();
-                link.send(new ToEdge.Use(toldUse));
+                link.send(new ToEdge.Use(toldUse, source.release()));
             }
         }
     }

@@ -474,6 +474,11 @@ final class Incarnation {
         }
 
         @Override
+        public String release() {
+            return profile.version();
+        }
+
+        @Override
         public Collection<Holding> holdings() {
             return holdings == null
                     ? List.of()

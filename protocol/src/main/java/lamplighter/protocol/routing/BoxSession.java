@@ -82,7 +82,7 @@ final class BoxSession {
 
     private volatile LocalTick leaseUntil = LocalTick.LONG_AGO;
     private volatile LocalTick lastLeaseEnd = LocalTick.LONG_AGO;
-    private volatile Usage usage = Usage.NONE;
+    private volatile ToEdge.Use use = new ToEdge.Use(Usage.NONE, null);
     private volatile boolean hasAnswered;
     private volatile boolean saidLapsed;
     private @Nullable Connection connection;
@@ -124,8 +124,8 @@ final class BoxSession {
     }
 
     /** As the box last told. Any thread may ask. */
-    Usage usage() {
-        return usage;
+    ToEdge.Use use() {
+        return use;
     }
 
     /** Whether the box answers, and says that it has no lease. Any thread may ask. */
@@ -333,7 +333,7 @@ final class BoxSession {
             switch (message) {
                 case ToEdge.Word word -> heard(word);
                 case ToEdge.ForRelay relayed -> listener.relay(BoxSession.this, relayed);
-                case ToEdge.Use use -> usage = use.usage();
+                case ToEdge.Use told -> use = told;
                 case ToEdge.Ping _ ->
                     link.send(new ToBox.Hint(serial, epoch, List.of(), 0, listener.reachOf(BoxSession.this)));
                 case ToEdge.ForWitness forWitness -> listener.witness(member, forWitness);

@@ -2,6 +2,7 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Debouncer;
 import lamplighter.protocol.kernel.Event;
@@ -171,6 +172,13 @@ public final class ControlPlane {
                 && context.now().isBefore(session.leaseUntil());
     }
 
+    /** The release that the member runs. Any thread may ask. */
+    public String releaseOf(Member member) {
+        return Optional.ofNullable(sessions.of(member))
+                .map(session -> session.use().release())
+                .orElse(member.profile().version());
+    }
+
     /** How many boxes this edge's requests cannot reach. Any thread may ask. */
     public int unreachableBoxes() {
         return reach.failingCount();
@@ -180,7 +188,7 @@ public final class ControlPlane {
     public List<Headroom.Pool> pools() {
         return Headroom.pools(roster(), member -> {
             BoxSession session = sessions.of(member);
-            return session == null ? Usage.NONE : session.usage();
+            return session == null ? Usage.NONE : session.use().usage();
         });
     }
 

@@ -80,8 +80,8 @@ public sealed interface ToEdge {
         }
     }
 
-    /** What the box's apps take of it, for the edge's metrics. */
-    record Use(Usage usage) implements ToEdge {}
+    /** What the box's apps take of it, for the edge's metrics. The roster has only the release on which it joined. */
+    record Use(Usage usage, @Nullable String release) implements ToEdge {}
 
     /** Asks whether the edge reaches the box. The answer is a {@link ToBox.Hint} with its last serial, which needs no word. */
     record Ping() implements ToEdge {}
