@@ -66,5 +66,6 @@ Times are of reads, in ms, p99 and most. "Near" means open within a second of th
 | 4, 2, 40, before `WarmUp` | 8 | 16,897 | 0 | 38, 442 | 196, 292 |
 | 3, 2, 18, riding on witnesses of 1 s | 60 | 13,864 | 0 | 114, 370 | 199, 219 |
 | 60, 3, 180 | 130 | 91,966 | 0 | 429, 806 | 18,568, 21,325 |
+| 60, 3, 120, at 360 requests a second | 105 | 60,108 | 0 | 465, 856 | 486, 804 |
 
-No WebSocket failed, and no app restarted or moved. The times of a run at a load over 32 say nothing of the product: its clients could not keep their rate.
+No WebSocket failed, and no app restarted or moved. The times of a run at a load over 32 say little of the product. In the third, waits grew on every box alike, far from any hand-over too. So what `WarmUp` gains by itself is not measured.
