@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.hosts;
 
+import java.util.function.Supplier;
+
+import java.util.ArrayList;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits some edits together. It prepares what their rows rely on (slots, ceilings, pages), and then writes the head on
- * the version that it read. If another writer came first, the edits run again on the new version, in a hurry. An attempt that is
+ * the version that it read. If another writer came first, the edits run again on the new version, with those that have come since. An attempt that is
  * slow all the same, or that keeps losing, first takes a {@link Reservation}. Whatever an interrupted commit leaves behind is
  * unused, and harmless.
  */
@@ -36,27 +40,28 @@ final class Batch {
     private final Raises raises;
     private final PageSweeper sweeper;
     private final BackgroundCompaction background;
-    private final List<Edit<?>> edits;
+    private final Supplier<List<Edit<?>>> waiting;
+private final List<Edit<?>> edits = new ArrayList<>();
     private final boolean rehearses;
     private final Reservation reservation;
 
     private boolean inStream;
     private int losses;
+private long firstTurn = Long.MAX_VALUE;
     private LocalTick readAt = LocalTick.LONG_AGO;
 
     Batch(
             Session session,
             Raises raises,
             PageSweeper sweeper,
-            BackgroundCompaction background,
-            List<Edit<?>> edits,
+            BackgroundCompaction background, Supplier<List<Edit<?>>> waiting,
             boolean rehearses) {
         this.session = session;
         this.context = session.context();
         this.raises = raises;
         this.sweeper = sweeper;
         this.background = background;
-        this.edits = edits;
+        this.waiting = waiting;
         this.rehearses = rehearses;
         reservation = new Reservation(session);
     }
@@ -71,9 +76,12 @@ final class Batch {
         return attempt(null).whenComplete((_, _) -> reservation.stopRenewing());
     }
 
-    /** Reads the roster, the head and the pages side by side: each round trip is paid twice by an edit that waits behind it. */
+    void finish(@Nullable Throwable failure) { edits.forEach(edit -> edit.finish(failure)); }
+
+/** Reads the roster, the head and the pages side by side: each round trip is paid twice by an edit that waits behind it. */
     private CompletableFuture<CatalogHead> attempt(@Nullable Catalog earlier) {
-        readAt = context.now();
+        edits.addAll(waiting.get());
+readAt = context.now();
         CatalogReader reader = session.catalogs();
         var read = reader.head()
                 .thenCompose(reservation::awaitOthers)
@@ -91,13 +99,14 @@ final class Batch {
     }
 
     private CompletableFuture<CatalogHead> draft(Catalog base) {
-        var draft = new CatalogDraft(base, session.rosters());
+        firstTurn = Math.min(firstTurn, base.head().apps());
+var draft = new CatalogDraft(base, session.rosters(), firstTurn);
         boolean isWhole = true;
         for (Edit<?> edit : edits) {
             if (!edit.applyTo(draft)) {
                 // The rest run only to say which pages they need.
                 isWhole = false;
-                draft = new CatalogDraft(base, session.rosters());
+                draft = new CatalogDraft(base, session.rosters(), firstTurn);
             }
         }
         if (!isWhole) {

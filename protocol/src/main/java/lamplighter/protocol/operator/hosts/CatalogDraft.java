@@ -54,6 +54,7 @@ final class CatalogDraft {
     private int slotLimit;
     private boolean splitting;
     private long apps;
+private long turn;
 
     private long mark;
 
@@ -67,7 +68,11 @@ final class CatalogDraft {
         }
     }
 
-    CatalogDraft(Catalog catalog, RosterFollower rosters) {
+    /**
+     * @param firstTurn that of the batch's first attempt. Once apps share slots, each attempt deals the same ones, whose bindings
+     *     {@link Raises} has read. Reading others would make it slow enough to lose again.
+     */
+    CatalogDraft(Catalog catalog, RosterFollower rosters, long firstTurn) {
         this.catalog = catalog;
         now = rosters.storeNow();
         dealer = new Dealer(
@@ -77,6 +82,7 @@ final class CatalogDraft {
         slotLimit = head.slotLimit();
         splitting = head.splitting();
         apps = head.apps();
+turn = firstTurn >= slotLimit ? firstTurn : apps;
         counts = new SlotCounts.Tally(head.counts());
         hasAllNames = catalog.has(Range.NAMES);
         mark = head.mark();
@@ -193,7 +199,8 @@ final class CatalogDraft {
 
     /** For {@link Dealer}: the number of the next turn. */
     long takeTurn() {
-        return apps++;
+        apps++;
+return turn++;
     }
 
     /** A hostname has left an app, or an app a slot, and was served at no higher generation. */

@@ -87,13 +87,18 @@ final class CatalogWriter {
         return edit.result;
     }
 
+    private List<Edit<?>> takeWaiting() {
+        List<Edit<?>> edits = waiting;
+        waiting = new ArrayList<>();
+        return edits;
+    }
+
     private void commitWaiting() {
         if (committing || waiting.isEmpty()) {
             return;
         }
         committing = true;
-        List<Edit<?>> edits = waiting;
-        waiting = new ArrayList<>();
+        
         if (session.isOver()) {
             session = new Session(outer, background.known());
             raises = new Raises(session);
@@ -102,14 +107,14 @@ final class CatalogWriter {
         if (!rehearses) {
             var _ = current.headCopy().read();
         }
-        var batch = new Batch(current, raises, sweeper, background, edits, rehearses);
+        var batch = new Batch(current, raises, sweeper, background, this::takeWaiting, rehearses);
         var committed = current.run(_ -> batch.commit(!outer.elapsed(lastAt, STREAM_GAP)));
         // Even if nothing changed: the edit may repeat one that was interrupted between the head and its copy.
         var _ = committed
                 .thenCompose(head -> rehearses
                         ? Futures.done()
                         : current.run(_ -> current.headCopy().save(head)))
-                .whenComplete((_, failure) -> edits.forEach(edit -> edit.finish(failure)));
+                .whenComplete((_, failure) -> batch.finish(failure));
         var _ = committed.whenComplete((_, _) -> {
             lastAt = outer.now();
             committing = false;
