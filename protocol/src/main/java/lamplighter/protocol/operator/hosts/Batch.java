@@ -76,9 +76,7 @@ private long firstTurn = Long.MAX_VALUE;
         return attempt(null).whenComplete((_, _) -> reservation.stopRenewing());
     }
 
-    boolean hasLost() { return losses > 0; }
-
-void finish(@Nullable Throwable failure) { edits.forEach(edit -> edit.finish(failure)); }
+    void finish(@Nullable Throwable failure) { edits.forEach(edit -> edit.finish(failure)); }
 
 /** Reads the roster, the head and the pages side by side: each round trip is paid twice by an edit that waits behind it. */
     private CompletableFuture<CatalogHead> attempt(@Nullable Catalog earlier) {

@@ -27,10 +27,7 @@ final class CatalogWriter {
 
     private static final Duration STREAM_GAP = Duration.ofSeconds(1);
 
-    /** A winner would start ahead of the rivals that it has just beaten, and so win again. */
-private static final Duration RIVALS_TURN = Duration.ofMillis(200);
-
-private final Context outer;
+    private final Context outer;
     private final boolean rehearses;
     private final PageSweeper sweeper;
 
@@ -120,9 +117,8 @@ private final Context outer;
                 .whenComplete((_, failure) -> batch.finish(failure));
         var _ = committed.whenComplete((_, _) -> {
             lastAt = outer.now();
-            if (batch.hasLost() && !waiting.isEmpty()) {
- outer.after(RIVALS_TURN, this::commitNext);
-} else { commitNext(); } }); }
-
-private void commitNext() { committing = false; commitWaiting(); }
+            committing = false;
+            commitWaiting();
+        });
+    }
 }
