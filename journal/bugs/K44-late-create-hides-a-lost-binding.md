@@ -27,3 +27,13 @@ It doubles the puts that open a slot: 8,192 more, once in a default fleet's life
 | Distrust a blank that the store stamped after its slot was opened | A copied bucket has new stamps, and a stamp has whole seconds. |
 | The roster names the slots whose create had an unknown outcome | An operator that was interrupted leaves copies of which the next knows nothing. |
 | The roster names every opening's blanks | It grows with each opening, and `recover` may have no roster. |
+
+## Why one put is not enough
+
+A balancer may repeat even a put that was acknowledged. After a loss and such a repeat, the key is byte for byte what it was before its first claim. So only the stamp, or a record elsewhere of the slot's first use, can tell the two apart.
+
+| idea | why not |
+|---|---|
+| A blank states a deadline, and its slot opens only after that | It makes the store's clock part of safety, and `cluster move` gives new stamps. A first heir must also read before it claims, which costs the request that was saved. |
+| Each box records its first claims, many in one object, before it serves them | It looks sound, and was not built. Every other claimant, operator and recovery would have to read those records, and they would need spare copies. |
+| `init` puts the placeholders | It only moves the time, and charges it to fleets that never fill their slots. |

@@ -120,7 +120,8 @@ public final class SlotSplit {
     /** An app must not be stopped for a box that has just died, or by one that cannot write. */
     private CompletableFuture<Optional<Integer>> make(Session session, Transfer transfer) {
         return ClassMove.awaitBox(session, transfer.to())
-                .thenCompose(_ -> CompletableFuture.allOf(changes.orders().probe(transfer.to()), changes.orders().probe(transfer.from())))
+                .thenCompose(_ -> CompletableFuture.allOf(
+                        changes.orders().probe(transfer.to()), changes.orders().probe(transfer.from())))
                 .thenCompose(_ -> changes.transfer(transfer));
     }
 }

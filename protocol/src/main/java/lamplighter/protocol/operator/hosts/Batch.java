@@ -1,15 +1,13 @@
 package lamplighter.protocol.operator.hosts;
 
-import java.util.function.Supplier;
-
-import java.util.ArrayList;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -41,20 +39,21 @@ final class Batch {
     private final PageSweeper sweeper;
     private final BackgroundCompaction background;
     private final Supplier<List<Edit<?>>> waiting;
-private final List<Edit<?>> edits = new ArrayList<>();
+    private final List<Edit<?>> edits = new ArrayList<>();
     private final boolean rehearses;
     private final Reservation reservation;
 
     private boolean inStream;
     private int losses;
-private long firstTurn = Long.MAX_VALUE;
+    private long firstTurn = Long.MAX_VALUE;
     private LocalTick readAt = LocalTick.LONG_AGO;
 
     Batch(
             Session session,
             Raises raises,
             PageSweeper sweeper,
-            BackgroundCompaction background, Supplier<List<Edit<?>>> waiting,
+            BackgroundCompaction background,
+            Supplier<List<Edit<?>>> waiting,
             boolean rehearses) {
         this.session = session;
         this.context = session.context();
@@ -76,12 +75,14 @@ private long firstTurn = Long.MAX_VALUE;
         return attempt(null).whenComplete((_, _) -> reservation.stopRenewing());
     }
 
-    void finish(@Nullable Throwable failure) { edits.forEach(edit -> edit.finish(failure)); }
+    void finish(@Nullable Throwable failure) {
+        edits.forEach(edit -> edit.finish(failure));
+    }
 
-/** Reads the roster, the head and the pages side by side: each round trip is paid twice by an edit that waits behind it. */
+    /** Reads the roster, the head and the pages side by side: each round trip is paid twice by an edit that waits behind it. */
     private CompletableFuture<CatalogHead> attempt(@Nullable Catalog earlier) {
         edits.addAll(waiting.get());
-readAt = context.now();
+        readAt = context.now();
         CatalogReader reader = session.catalogs();
         var read = reader.head()
                 .thenCompose(reservation::awaitOthers)
@@ -100,7 +101,7 @@ readAt = context.now();
 
     private CompletableFuture<CatalogHead> draft(Catalog base) {
         firstTurn = Math.min(firstTurn, base.head().apps());
-var draft = new CatalogDraft(base, session.rosters(), firstTurn);
+        var draft = new CatalogDraft(base, session.rosters(), firstTurn);
         boolean isWhole = true;
         for (Edit<?> edit : edits) {
             if (!edit.applyTo(draft)) {

@@ -54,7 +54,7 @@ final class CatalogDraft {
     private int slotLimit;
     private boolean splitting;
     private long apps;
-private long turn;
+    private long turn;
 
     private long mark;
 
@@ -82,7 +82,7 @@ private long turn;
         slotLimit = head.slotLimit();
         splitting = head.splitting();
         apps = head.apps();
-turn = firstTurn >= slotLimit ? firstTurn : apps;
+        turn = firstTurn >= slotLimit ? firstTurn : apps;
         counts = new SlotCounts.Tally(head.counts());
         hasAllNames = catalog.has(Range.NAMES);
         mark = head.mark();
@@ -200,7 +200,7 @@ turn = firstTurn >= slotLimit ? firstTurn : apps;
     /** For {@link Dealer}: the number of the next turn. */
     long takeTurn() {
         apps++;
-return turn++;
+        return turn++;
     }
 
     /** A hostname has left an app, or an app a slot, and was served at no higher generation. */

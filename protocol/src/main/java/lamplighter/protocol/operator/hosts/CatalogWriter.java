@@ -98,7 +98,7 @@ final class CatalogWriter {
             return;
         }
         committing = true;
-        
+
         if (session.isOver()) {
             session = new Session(outer, background.known());
             raises = new Raises(session);

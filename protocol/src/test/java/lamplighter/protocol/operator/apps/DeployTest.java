@@ -193,7 +193,7 @@ class DeployTest extends DefinedFleet {
 
     @Test
     void aDeletionEndsADeploy() {
-cluster.deployTakes = Duration.ofSeconds(30);
+        cluster.deployTakes = Duration.ofSeconds(30);
         var deploy = begin(definitionsOf(world.context("other")), "command=v1");
 
         world.await(cluster.changes.deleteApp(SHOP));
