@@ -73,7 +73,9 @@ Simulated: 12 boxes, 120 slots and 100 requests a second. Six boxes are drained 
 - The rest is the floor of this design: a release, a read and a claim. Removing it needs an heir that claims while the owner still serves, and
   wakes on the owner's word through an edge. That makes edges part of every move, and was not built.
 
-## What is left
+## What was left
+
+All three were [closed in 0.6.0](restarting-witnesses.md).
 
 - `recover` fences by waiting out a lease, which no longer fences a rider. Carrying unconfirmed boxes through it would be incomplete anyway, since an
   emptied bucket names no witnesses. So it asks for the operator's word.

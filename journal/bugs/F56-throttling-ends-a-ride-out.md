@@ -25,4 +25,7 @@ That write may land at any time, and nobody can learn its fate until the bucket 
 The span could be shortened: a witness could wait until a write that began after the silence has landed, and a box could land one more beat before it gives its witnesses up. Neither was built.
 The first needs a new message, and the second takes one write from the half second in which a box with a short lease of 1 s must beat.
 
-`aBoxThatStallsAsWritesBeginToBeThrottledRidesOnAfterwards` in `KnownGapsTest` shows the first, and is expected to fail.
+**Since 0.6.0** both ways are closed for a stall that begins in the outage (`BoundedRideTest`). A quarter of a second before a short lease ends, the witness asks two boxes to beat, and withdraws only once one has (`WriteCheck`).
+That replaces the progress mark, so dead wardens no longer delay a withdrawal. And the beat that gives witnesses up still names them, only to ride on; the next names none.
+
+The case above is left: the stall came first, and the bucket took a write as the short lease ended. `aBoxThatStallsAsWritesBeginToBeThrottledRidesOnAfterwards` in `KnownGapsTest` shows it.

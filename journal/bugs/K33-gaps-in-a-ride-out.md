@@ -18,4 +18,6 @@ So one restart stops the fleet. Riding on a quorum alone is unsafe, as the plant
   `confirm-down`, where today it takes the loss of all three; and a warden of 0.4.0, which accepts one withdrawal, would let a second copy start. A restarted edge could vouch again only from a record on its disk,
   and would need the roster, the catalog and a key that boxes know, all without the bucket. That is a new kind of edge, and was not built.
 
-**Test.** `aSlotThatIsBetweenOwnersIsServedThroughAnOutage` and `aRideOutOutlastsOneEdgeOfThree` in `KnownGapsTest`, expected to fail.
+**Since 0.6.0** [witnesses restart](../restarting-witnesses.md), unless two reboot together.
+
+**Test.** `aSlotThatIsBetweenOwnersIsServedThroughAnOutage` in `KnownGapsTest`, expected to fail.

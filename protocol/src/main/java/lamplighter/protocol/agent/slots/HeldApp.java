@@ -127,8 +127,8 @@ final class HeldApp implements AppTenure {
     @Override
     public void cannotStart(String why) {
         ownership.context().scheduler().execute(() -> {
-            if (isOpen()) {
-                ownership.startReport().failed(app.id(), holding.startFailures().add(app, why));
+            // An app that commits as it starts would fail on any box while the bucket is away.
+if (isOpen() && !ownership.isRidingOut()) { ownership.startReport().failed(app.id(), holding.startFailures().add(app, why));
             }
         });
     }

@@ -1,5 +1,7 @@
 package lamplighter.simulator.incident;
 
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import lamplighter.protocol.kernel.Event;
@@ -115,6 +117,20 @@ class BoundedRideTest extends Incident {
 
         assertThat(count(Event.WITNESS_DROPPED)).isPositive();
         assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void thePoolThatLosesTheBucketIsStoppedNoFasterThanItsSlotsCanBeClaimed() {
+        settle(18, 3, 1200, WITNESSED.withRideOut(true).withBudget(100));
+        runFor(30);
+        List<BoxMachine> cut = pool(1);
+        cut.forEach(box -> box.uplink().cut(FOR_GOOD));
+
+        runUntil(() -> !cut.stream().allMatch(this::serves));
+        double spread = runUntil(() -> cut.stream().noneMatch(this::serves));
+
+        assertThat(spread).as("their leases end within 4.2 s").isBetween(6.0, 14.2);
+        everythingIsServed();
     }
 
     private void splitOff(BoxMachine box) {
