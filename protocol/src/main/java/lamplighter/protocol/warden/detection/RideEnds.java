@@ -17,8 +17,9 @@ final class RideEnds {
 
     private LocalTick free = LocalTick.LONG_AGO;
 
-    LocalTick book(LocalTick leaseEnds, int slots, double spareRate) {
-        LocalTick turn = free.orLater(leaseEnds).orEarlier(leaseEnds.plus(LONGEST_DELAY));
+    /** @param earliest when it would stop if its witnesses were asked now */
+LocalTick book(LocalTick leaseEnds, LocalTick earliest, int slots, double spareRate) {
+        LocalTick turn = free.orLater(leaseEnds).orLater(earliest).orEarlier(leaseEnds.plus(LONGEST_DELAY));
         free = turn.plus(Spans.ofSeconds(REQUESTS_PER_SLOT * (slots + 1) / spareRate));
         return turn;
     }
