@@ -17,9 +17,13 @@ final class RideEnds {
 
     private LocalTick free = LocalTick.LONG_AGO;
 
-    /** @param earliest when it would stop if its witnesses were asked now */
-LocalTick book(LocalTick leaseEnds, LocalTick earliest, int slots, double spareRate) {
-        LocalTick turn = free.orLater(leaseEnds).orLater(earliest).orEarlier(leaseEnds.plus(LONGEST_DELAY));
+    /**
+     * @param leaseEnds by this warden's watch
+     * @param seemsOver the same by the store's stamp, from which the deadline counts
+     * @param earliest when it would stop if its witnesses were asked now
+     */
+    LocalTick book(LocalTick leaseEnds, LocalTick seemsOver, LocalTick earliest, int slots, double spareRate) {
+        LocalTick turn = free.orLater(earliest).orEarlier(seemsOver.plus(LONGEST_DELAY)).orLater(leaseEnds);
         free = turn.plus(Spans.ofSeconds(REQUESTS_PER_SLOT * (slots + 1) / spareRate));
         return turn;
     }
