@@ -45,6 +45,18 @@ class SimulateTest {
     }
 
     @Test
+    void theYearCountsAnOutageUnlessItIsRiddenOut() {
+        String year = "year --boxes=30 --threads=1 --only=22";
+
+        assertThat(simulate(year.split(" "))).isZero();
+        assertThat(simulate((year + " --set=witness=on --set=ride-out=1h").split(" ")))
+                .isZero();
+
+        // Three outages of 22 s, less what is left of the leases.
+        assertThat(output.toString()).containsPattern("(?s)The year +[45]\\d\\.\\d .*The year +0\\.0 ");
+    }
+
+    @Test
     void probesThroughAnEdgeThatLostPowerAreNotCountedAsDark() {
         assertThat(model("../../scenarios/second-deaths.json", "--boxes", "30", "--hostnames", "60"))
                 .isZero();

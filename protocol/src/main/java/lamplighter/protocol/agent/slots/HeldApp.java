@@ -128,7 +128,8 @@ final class HeldApp implements AppTenure {
     public void cannotStart(String why) {
         ownership.context().scheduler().execute(() -> {
             // An app that commits as it starts would fail on any box while the bucket is away.
-if (isOpen() && !ownership.isRidingOut()) { ownership.startReport().failed(app.id(), holding.startFailures().add(app, why));
+            if (isOpen() && !ownership.isRidingOut()) {
+                ownership.startReport().failed(app.id(), holding.startFailures().add(app, why));
             }
         });
     }

@@ -350,7 +350,8 @@ public final class RosterFollower {
     }
 
     private @Nullable String objectionToResuming(RosterHead saved, RosterHead read) {
-        isResumed &= !isRecovered(read) && !(read.cluster().equals(saved.cluster()) && read.mayFollow(saved.position()));
+        isResumed &=
+                !isRecovered(read) && !(read.cluster().equals(saved.cluster()) && read.mayFollow(saved.position()));
         return isResumed ? "the bucket does not follow the roster in this node's --data; restart the node" : null;
     }
 

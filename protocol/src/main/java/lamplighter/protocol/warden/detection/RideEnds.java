@@ -23,7 +23,8 @@ final class RideEnds {
      * @param earliest when it would stop if its witnesses were asked now
      */
     LocalTick book(LocalTick leaseEnds, LocalTick seemsOver, LocalTick earliest, int slots, double spareRate) {
-        LocalTick turn = free.orLater(earliest).orEarlier(seemsOver.plus(LONGEST_DELAY)).orLater(leaseEnds);
+        LocalTick turn =
+                free.orLater(earliest).orEarlier(seemsOver.plus(LONGEST_DELAY)).orLater(leaseEnds);
         free = turn.plus(Spans.ofSeconds(REQUESTS_PER_SLOT * (slots + 1) / spareRate));
         return turn;
     }

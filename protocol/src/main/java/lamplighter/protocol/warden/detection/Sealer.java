@@ -103,7 +103,12 @@ public final class Sealer {
                 && table.isOverdue(member)
                 && !observed.isMissedByWitnesses(context.now())
                 && !context.bucketHealth().strained(context.now())) {
-            observed.rideEnds = rideEnds.book(leaseEnds, observed.seemsSince(context.now()).plus(beat.lease()), WitnessedSealRule.answerDue(beat.witnesses(), context.now()), beat.load().slots(), follower.roster().timings().spareRate());
+            observed.rideEnds = rideEnds.book(
+                    leaseEnds,
+                    observed.seemsSince(context.now()).plus(beat.lease()),
+                    WitnessedSealRule.answerDue(beat.witnesses(), context.now()),
+                    beat.load().slots(),
+                    follower.roster().timings().spareRate());
         }
     }
 
