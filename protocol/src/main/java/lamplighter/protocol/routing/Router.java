@@ -49,6 +49,7 @@ public final class Router implements Routing {
     private final Demand demand;
     private final Staleness staleness;
     private final Waiters waiters;
+ private final RecentLookups recent = new RecentLookups();
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile @Nullable LocalTick watchedAt;
     /** Slots from this one on were opened too lately to have been claimed. Negative before the first roster. */
@@ -120,7 +121,7 @@ public final class Router implements Routing {
         } else if (staleness.level() == Staleness.Level.OUTDATED) {
             return new Decision.Refuse(Refusal.STALE_CATALOG);
         }
-        Mapping mapping = view.lookup(hostname);
+        Mapping mapping = recent.lookup(view, hostname);
         if (mapping == null) {
             return isRead ? new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME) : awaitRead(read);
         } else if (mapping.isMoving()) {
@@ -176,7 +177,8 @@ public final class Router implements Routing {
 
     @Override
     public HeldRequests.Account account(String hostname, Refusal reason) {
-        Mapping mapping = catalog.lookup(hostname);
+        Catalog view = catalog.view();
+ Mapping mapping = view == null ? null : recent.lookup(view, hostname);
         if (mapping == null) {
             return reason == Refusal.STALE_CATALOG ? UNKNOWN_NAMES : new HeldRequests.Account(null, null);
         }
