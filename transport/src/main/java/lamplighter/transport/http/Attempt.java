@@ -291,7 +291,7 @@ final class Attempt {
 
     void flush() {
         if (outbound != null) {
-            outbound.flush();
+            outbound.flushSoon();
         }
     }
 

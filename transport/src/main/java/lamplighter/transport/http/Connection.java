@@ -34,6 +34,13 @@ abstract sealed class Connection extends ChannelInboundHandlerAdapter permits In
         }
     }
 
+    /** Once the loop has read all of its ready sockets. Writes in a row are cheaper than writes between reads (journal/request-path.md). */
+    final void flushSoon() {
+        if (unflushed) {
+            channel.eventLoop().execute(this::flush);
+        }
+    }
+
     /** Whether closing sends a reset, also when the process dies. */
     final void resetOnClose(boolean reset) {
         if (channel.isOpen()) {

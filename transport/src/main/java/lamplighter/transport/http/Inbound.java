@@ -142,6 +142,15 @@ final class Inbound extends Connection {
         advance();
     }
 
+    /** A box's reply leaves straight after the check of its lease. Within a read, the client's close could overtake a later flush. */
+    void flushReply() {
+        if (loop.isOnBox() || dispatching) {
+            flush();
+        } else {
+            flushSoon();
+        }
+    }
+
     void updateReading() {
         setReading(backlog.isEmpty() && (exchange == null || exchange.wantsInput()));
     }

@@ -165,8 +165,7 @@ final class Reply {
         return goingAway && frames != null && frames.payloadLeft() <= MOST_READ_AHEAD;
     }
 
-    private void finish() {
-        flush();
+    private void finish() { inbound.flushReply();
         if (endsByClosing) {
             inbound.resetOnCloseUntilFlushed();
         }
