@@ -1,5 +1,9 @@
 package lamplighter.transport.http;
 
+import java.util.concurrent.locks.LockSupport;
+
+import java.time.Duration;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,7 +16,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class AcceptBacklog extends ChannelInboundHandlerAdapter {
     private static final int MOST = Math.clamp(Limits.percentOfDescriptors(3), 1, 2048);
 
+    /** So that connections which come by the thousand wake the threads once for several. */
+    private static final Duration BETWEEN_BATCHES = Duration.ofNanos(500_000);
+
     private final AtomicInteger waiting = new AtomicInteger();
+
+    private final boolean hasOwnThread;
+
+    AcceptBacklog(boolean hasOwnThread) {
+        this.hasOwnThread = hasOwnThread;
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object connection) {
@@ -20,6 +33,14 @@ final class AcceptBacklog extends ChannelInboundHandlerAdapter {
             context.channel().config().setAutoRead(false);
         }
         context.fireChannelRead(connection);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (hasOwnThread) {
+            LockSupport.parkNanos(BETWEEN_BATCHES.toNanos());
+        }
+        context.fireChannelReadComplete();
     }
 
     /** On the connection's loop. */

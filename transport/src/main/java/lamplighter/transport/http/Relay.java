@@ -82,7 +82,7 @@ public final class Relay implements AutoCloseable {
 
     private Listening open(EventLoopGroup acceptor, InetSocketAddress address, Consumer<Channel> accepted)
             throws IOException {
-        var backlog = new AcceptBacklog();
+        var backlog = new AcceptBacklog(!acceptor.equals(group));
         var server = new ServerBootstrap()
                 .group(acceptor, group)
                 .handler(backlog)
