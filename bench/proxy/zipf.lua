@@ -24,7 +24,7 @@ function init(args)
   math.randomseed(seed)
   for i = 1, draws do
     local rank = math.floor((hostnames + 1) ^ math.random()) - 1
-    if workload == "crowded" and rank % apps == apps - 1 then
+    if (workload == "crowded" or workload == "overload") and rank % apps == apps - 1 then
       rank = 0 -- The last app is the one that downloads.
     end
     requests[i] = string.format(
