@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * second behind has its new requests refused, which is cheap.
  *
  * <p>Holding requests back relieves nothing while the work is something else, as after a lost site. So the turns go on for
- * a share of the time that the pass took (journal/shedding.md).
+ * a share of the CPU that the pass took (journal/shedding.md).
  */
 final class LoadShedder {
     private static final int BEGUN_AS_READ = 16;
@@ -45,26 +45,28 @@ final class LoadShedder {
 
     private final Consumer<Runnable> afterThisPass;
     private final LongSupplier clock;
+ private final LongSupplier cpuClock;
     private final LinkedHashMap<String, ArrayDeque<Queued>> queues = new LinkedHashMap<>();
     private boolean timing;
     private long passBegan;
-    private long lastPass;
+    private long cpuBeforePass;
+ private boolean wasLate;
 
     /** The time of all passes, by which waits are measured. */
     private long elapsed;
 
     private int read;
 
-    LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock) {
+    /** @param cpuClock the time that this thread has run. By the other, waiting for a core would pass for other work. */
+ LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock, LongSupplier cpuClock) {
         this.afterThisPass = afterThisPass;
-        this.clock = clock;
+        this.clock = clock; this.cpuClock = cpuClock;
     }
 
     void arrive(Arrival request) {
         if (!timing) {
             timing = true;
-            passBegan = clock.getAsLong();
-            afterThisPass.accept(this::endPass);
+            beginPass(clock.getAsLong());
         }
         if (++read <= BEGUN_AS_READ && queues.isEmpty()) {
             request.begin();
@@ -79,27 +81,37 @@ final class LoadShedder {
         }
     }
 
-    /** Whether the loop is busy, and this pass or the last has taken long. */
+    /** Whether a pass has taken long since the loop last kept up. */
     boolean isLate() {
-        return timing && Math.max(lastPass, clock.getAsLong() - passBegan) > LATE_PASS;
+        return timing && (wasLate || clock.getAsLong() - passBegan > LATE_PASS);
     }
 
     private void endPass() {
-        long turnsBegan = clock.getAsLong();
-        long share = Math.min(turnsBegan - passBegan, LONGEST_WAIT) / SHARE_OF_PASS;
-        for (int unserved = queues.size();
-                !queues.isEmpty() && (unserved > 0 || clock.getAsLong() - turnsBegan < share);
-                unserved--) {
-            takeTurn();
+        if (!queues.isEmpty()) {
+            takeTurns();
         }
         read = 0;
         long now = clock.getAsLong();
-        lastPass = now - passBegan;
-        passBegan = now;
-        elapsed += Math.min(lastPass, MOST_FOR_ONE_PASS);
-        timing = lastPass > LATE_PASS || !queues.isEmpty();
+        long pass = now - passBegan;
+        elapsed += Math.min(pass, MOST_FOR_ONE_PASS);
+        timing = pass > LATE_PASS || !queues.isEmpty();
+        wasLate = timing && (wasLate || pass > LATE_PASS);
         if (timing) {
-            afterThisPass.accept(this::endPass);
+            beginPass(now);
+        }
+    }
+
+    private void beginPass(long now) {
+        passBegan = now;
+        cpuBeforePass = cpuClock.getAsLong();
+        afterThisPass.accept(this::endPass);
+    }
+
+    private void takeTurns() {
+        long began = cpuClock.getAsLong();
+        long share = (began - cpuBeforePass) / SHARE_OF_PASS;
+        for (int unserved = queues.size(); !queues.isEmpty() && (unserved > 0 || cpuClock.getAsLong() - began < share); unserved--) {
+            takeTurn();
         }
     }
 

@@ -16,9 +16,10 @@ class LoadShedderTest {
     private final List<String> begun = new ArrayList<>();
     private final List<String> refused = new ArrayList<>();
     private long now;
+ private long waitedForCore;
     private Duration costOfBeginning = Duration.ofMillis(4);
     private boolean hasRoom = true;
-    private final LoadShedder shedder = new LoadShedder(afterPass::add, () -> now);
+    private final LoadShedder shedder = new LoadShedder(afterPass::add, () -> now, () -> now - waitedForCore);
 
     private class Request implements LoadShedder.Arrival {
         final String app;
@@ -108,6 +109,20 @@ class LoadShedderTest {
         for (int i = 0; i < 30; i++) {
             assertThat(pass(100, 400)).isEqualTo(100);
         }
+    }
+
+    @Test
+    void waitingForACoreIsNoOtherWork() {
+        costOfBeginning = Duration.ofNanos(200_000);
+        for (int i = 0; i < 10; i++) {
+            arrive("hot", 100);
+            now += Duration.ofMillis(400).toNanos();
+            waitedForCore += Duration.ofMillis(400).toNanos();
+            pass(0, 1);
+        }
+        assertThat(refused).containsOnly("hot");
+        pass(0, 1);
+        assertThat(shedder.isLate()).isTrue();
     }
 
     @Test
