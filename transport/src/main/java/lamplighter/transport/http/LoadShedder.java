@@ -1,5 +1,7 @@
 package lamplighter.transport.http;
 
+import java.util.ArrayList;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -9,8 +11,9 @@ import java.util.function.LongSupplier;
 /**
  * Keeps an event loop that is short of CPU answering (rule 14). Every request waits through several of its passes over the
  * sockets, so those must stay short. A pass begins its first few requests as it reads them. The rest queue by app, and at the end
- * of each pass every app begins a few. So a hot app's excess waits, and nobody waits behind it. An app whose queue has fallen a
- * second behind has its new requests refused, which is cheap.
+ * of each pass every app begins a few. So a hot app's excess waits, and nobody waits behind it. A request that has waited for
+ * seconds is refused, which is cheap. From then on any is that waits more than a moment, since clients that are kept waiting open
+ * more connections.
  *
  * <p>Holding requests back relieves nothing while the work is something else, as after a lost site. So the turns go on for
  * a share of the CPU that the pass took (journal/shedding.md).
@@ -22,10 +25,13 @@ final class LoadShedder {
     private static final int SHARE_OF_PASS = 16;
 
     private static final long LATE_PASS = Duration.ofMillis(50).toNanos();
-    private static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
+    private static final long LONGEST_WAIT = Duration.ofSeconds(2).toNanos();
 
     /** So that a pause costs no request. */
-    private static final long MOST_FOR_ONE_PASS = LONGEST_WAIT / 4;
+    private static final long MOST_FOR_ONE_PASS = LONGEST_WAIT / 2;
+
+    /** Shedding keeps the queues short, so it ends only when nothing has been refused for this long. */
+    private static final long CALM = Duration.ofSeconds(5).toNanos();
 
     /** A request whose head has just been read. */
     interface Arrival {
@@ -51,6 +57,7 @@ final class LoadShedder {
     private long passBegan;
     private long cpuBeforePass;
  private boolean wasLate;
+ private long shedsUntil;
 
     /** The time of all passes, by which waits are measured. */
     private long elapsed;
@@ -60,7 +67,7 @@ final class LoadShedder {
     /** @param cpuClock the time that this thread has run. By the other, waiting for a core would pass for other work. */
  LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock, LongSupplier cpuClock) {
         this.afterThisPass = afterThisPass;
-        this.clock = clock; this.cpuClock = cpuClock;
+        this.clock = clock; this.cpuClock = cpuClock; shedsUntil = clock.getAsLong();
     }
 
     void arrive(Arrival request) {
@@ -73,8 +80,7 @@ final class LoadShedder {
             return;
         }
         String app = request.findApp();
-        ArrayDeque<Queued> queue = queues.get(app);
-        if ((queue != null && elapsed - queue.getFirst().since() > LONGEST_WAIT) || !request.waitAs(app)) {
+        if (!request.waitAs(app)) {
             request.shed();
         } else {
             queues.computeIfAbsent(app, _ -> new ArrayDeque<>(TURN)).add(new Queued(request, elapsed));
@@ -94,7 +100,8 @@ final class LoadShedder {
         long now = clock.getAsLong();
         long pass = now - passBegan;
         elapsed += Math.min(pass, MOST_FOR_ONE_PASS);
-        timing = pass > LATE_PASS || !queues.isEmpty();
+        shedOverdue(now);
+ timing = pass > LATE_PASS || !queues.isEmpty();
         wasLate = timing && (wasLate || pass > LATE_PASS);
         if (timing) {
             beginPass(now);
@@ -105,6 +112,19 @@ final class LoadShedder {
         passBegan = now;
         cpuBeforePass = cpuClock.getAsLong();
         afterThisPass.accept(this::endPass);
+    }
+
+    private void shedOverdue(long now) {
+        long cutoff = elapsed - (now - shedsUntil < 0 ? LATE_PASS : LONGEST_WAIT);
+        var overdue = new ArrayList<Arrival>();
+        for (ArrayDeque<Queued> queue : queues.values()) {
+            while (!queue.isEmpty() && queue.getFirst().since() < cutoff) {
+                overdue.add(queue.remove().request());
+                shedsUntil = now + CALM;
+            }
+        }
+        queues.values().removeIf(ArrayDeque::isEmpty);
+        overdue.forEach(Arrival::shed);
     }
 
     private void takeTurns() {

@@ -81,7 +81,7 @@ class LoadShedderTest {
             int inPass = pass(100, 100);
             assertThat(inPass).isBetween(1, 16 + 8);
             served += inPass;
-            assertThat(refused.isEmpty()).as("for the first second").isEqualTo(i < 6);
+            assertThat(refused.isEmpty()).as("for two seconds").isEqualTo(i < 13);
         }
         assertThat(refused).containsOnly("hot");
         served += IntStream.range(0, 200).map(_ -> pass(0, 1)).sum();
@@ -120,9 +120,7 @@ class LoadShedderTest {
             waitedForCore += Duration.ofMillis(400).toNanos();
             pass(0, 1);
         }
-        assertThat(refused).containsOnly("hot");
-        pass(0, 1);
-        assertThat(shedder.isLate()).isTrue();
+        assertThat(refused).containsOnly("hot"); assertThat(shedder.isLate()).isTrue();
     }
 
     @Test
