@@ -11,9 +11,8 @@ import java.util.function.LongSupplier;
 /**
  * Keeps an event loop that is short of CPU answering (rule 14). Every request waits through several of its passes over the
  * sockets, so those must stay short. A pass begins its first few requests as it reads them. The rest queue by app, and at the end
- * of each pass every app begins a few. So a hot app's excess waits, and nobody waits behind it. A request that has waited for
- * seconds is refused, which is cheap. From then on any is that waits more than a moment, since clients that are kept waiting open
- * more connections.
+ * of each pass every app begins a few. So a hot app's excess waits, and nobody waits behind it. Clients that are kept waiting open
+ * more connections, so a loop that has been behind for seconds refuses the excess instead, which is cheap.
  *
  * <p>Holding requests back relieves nothing while the work is something else, as after a lost site. So the turns go on for
  * a share of the CPU that the pass took (journal/shedding.md).
@@ -25,7 +24,8 @@ final class LoadShedder {
     private static final int SHARE_OF_PASS = 16;
 
     private static final long LATE_PASS = Duration.ofMillis(50).toNanos();
-    private static final long LONGEST_WAIT = Duration.ofSeconds(2).toNanos();
+    private static final long SLOW_PASS = Duration.ofMillis(250).toNanos();
+ private static final long LONGEST_WAIT = Duration.ofSeconds(2).toNanos();
 
     /** So that a pause costs no request. */
     private static final long MOST_FOR_ONE_PASS = LONGEST_WAIT / 2;
@@ -62,25 +62,30 @@ final class LoadShedder {
     /** The time of all passes, by which waits are measured. */
     private long elapsed;
 
-    private int read;
+    /** The time of recent slow passes that left a queue, less the time spent otherwise. */
+ private long behind;
+
+ private int read;
 
     /** @param cpuClock the time that this thread has run. By the other, waiting for a core would pass for other work. */
  LoadShedder(Consumer<Runnable> afterThisPass, LongSupplier clock, LongSupplier cpuClock) {
         this.afterThisPass = afterThisPass;
-        this.clock = clock; this.cpuClock = cpuClock; shedsUntil = clock.getAsLong();
+        this.clock = clock; this.cpuClock = cpuClock; passBegan = clock.getAsLong(); shedsUntil = passBegan;
     }
 
     void arrive(Arrival request) {
         if (!timing) {
             timing = true;
-            beginPass(clock.getAsLong());
+            long now = clock.getAsLong(); behind = Math.max(0, behind - (now - passBegan)); beginPass(now);
         }
         if (++read <= BEGUN_AS_READ && queues.isEmpty()) {
             request.begin();
             return;
         }
         String app = request.findApp();
-        if (!request.waitAs(app)) {
+        ArrayDeque<Queued> queue = queues.get(app);
+ boolean isExcess = queue != null && queue.size() >= TURN;
+ if ((isExcess && passBegan - shedsUntil < 0 && isLate()) || !request.waitAs(app)) {
             request.shed();
         } else {
             queues.computeIfAbsent(app, _ -> new ArrayDeque<>(TURN)).add(new Queued(request, elapsed));
@@ -100,7 +105,10 @@ final class LoadShedder {
         long now = clock.getAsLong();
         long pass = now - passBegan;
         elapsed += Math.min(pass, MOST_FOR_ONE_PASS);
-        shedOverdue(now);
+        passBegan = now;
+ behind = Math.clamp(behind + (pass > SLOW_PASS && !queues.isEmpty() ? Math.min(pass, MOST_FOR_ONE_PASS) : -pass), 0, LONGEST_WAIT);
+ if (behind == LONGEST_WAIT) { shedsUntil = now + CALM; }
+ shedOverdue(now);
  timing = pass > LATE_PASS || !queues.isEmpty();
         wasLate = timing && (wasLate || pass > LATE_PASS);
         if (timing) {

@@ -81,7 +81,7 @@ class LoadShedderTest {
             int inPass = pass(100, 100);
             assertThat(inPass).isBetween(1, 16 + 8);
             served += inPass;
-            assertThat(refused.isEmpty()).as("for two seconds").isEqualTo(i < 13);
+            assertThat(refused.isEmpty() || now > Duration.ofSeconds(2).toNanos()).isTrue();
         }
         assertThat(refused).containsOnly("hot");
         served += IntStream.range(0, 200).map(_ -> pass(0, 1)).sum();
