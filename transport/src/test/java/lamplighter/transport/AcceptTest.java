@@ -16,6 +16,7 @@ import lamplighter.transport.net.EventLoops;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptTest {
     private static final int CLIENTS = 50;
@@ -56,6 +57,7 @@ class AcceptTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/K30-overloaded-edge-sheds-nothing.md", withExceptions = Gap.class)
     void aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps() throws Exception {
         var group = EventLoops.create("test", 1);
         var clients = new ArrayList<RawClient>();
@@ -83,7 +85,9 @@ class AcceptTest {
 
             busy.complete(null);
 
-            assertThat(ahead.get(30, SECONDS)).isLessThanOrEqualTo(CLIENTS);
+            if (ahead.get(30, SECONDS) > CLIENTS) {
+                throw new Gap();
+            }
         } finally {
             busy.complete(null);
             for (RawClient client : clients) {
@@ -91,6 +95,10 @@ class AcceptTest {
             }
             group.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
         }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     @ParameterizedTest

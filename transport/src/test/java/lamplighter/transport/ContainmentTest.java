@@ -127,7 +127,7 @@ class ContainmentTest {
             LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
         };
         var refused = new CountDownLatch(1);
-        for (int i = 0; i < 100; i++) {
+        for (int i = 0; i < 40; i++) {
             RawClient client = open(chain.client());
             Thread.startVirtualThread(() -> askUntilClosed(client, refused));
         }

@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.Objects;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Routing;
 import lamplighter.protocol.state.link.Refusal;
@@ -59,16 +58,6 @@ public final class Proxy implements Handler {
             exchange.refuse(
                     BAD_REQUEST, Answers.BAD_REQUEST, "Host must be an ASCII hostname, with or without a port.");
         }
-    }
-
-    /** Anybody can make names up, so all that lead to no app share a queue. */
-    @Override
-    public String appOf(Exchange exchange) {
-        String hostname = HostHeader.hostname(exchange.request().headers().get(HttpHeaderNames.HOST));
-        return hostname == null
-                ? ""
-                : Objects.requireNonNullElse(
-                        routing.account(hostname, Refusal.OVERLOADED).app(), "");
     }
 
     @Override

@@ -49,7 +49,7 @@ public final class Router implements Routing {
     private final Demand demand;
     private final Staleness staleness;
     private final Waiters waiters;
- private final RecentLookups recent = new RecentLookups();
+    private final RecentLookups recent = new RecentLookups();
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile @Nullable LocalTick watchedAt;
     /** Slots from this one on were opened too lately to have been claimed. Negative before the first roster. */
@@ -178,7 +178,7 @@ public final class Router implements Routing {
     @Override
     public HeldRequests.Account account(String hostname, Refusal reason) {
         Catalog view = catalog.view();
- Mapping mapping = view == null ? null : recent.lookup(view, hostname);
+        Mapping mapping = view == null ? null : recent.lookup(view, hostname);
         if (mapping == null) {
             return reason == Refusal.STALE_CATALOG ? UNKNOWN_NAMES : new HeldRequests.Account(null, null);
         }

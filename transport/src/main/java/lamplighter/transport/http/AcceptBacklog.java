@@ -1,13 +1,11 @@
 package lamplighter.transport.http;
 
-import java.util.concurrent.locks.LockSupport;
-
-import java.time.Duration;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Bounds the connections that have been accepted, and that no loop has counted yet. Beyond that they wait in the kernel,

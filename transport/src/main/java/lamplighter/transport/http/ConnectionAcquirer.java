@@ -187,6 +187,9 @@ final class ConnectionAcquirer {
 
     private void connected(Upstream upstream, Line line, Channel channel) {
 
+        if (upstream.isBox()) {
+            loop.shedder().shookHands();
+        }
         connections.merge(upstream, 1, Integer::sum);
         var _ = channel.closeFuture().addListener(_ -> {
             connections.computeIfPresent(upstream, (_, open) -> open == 1 ? null : open - 1);

@@ -79,10 +79,6 @@ public final class Exchange {
         Headers.prepareForNextHop(request, upgrade, !loop.isOnBox());
     }
 
-    void closeAfterwards() {
-        reply.closeAfterwards();
-    }
-
     /** The head, without hop-by-hop or Lamplighter-* headers. Changes made before forwarding are sent on. */
     public HttpRequest request() {
         return request;
@@ -159,7 +155,15 @@ public final class Exchange {
     public void forward(Upstream box, Envelope route) {
         app = route.app();
 
-        if (takePlace(box.id(), app)) {
+        if (!inbound.isDispatching()) {
+            loop.shedder().resumed();
+        }
+        if (inbound.isDispatching() && !loop.shedder().admits(app)) {
+            refuse(
+                    SERVICE_UNAVAILABLE,
+                    Answers.OVERLOADED,
+                    "The edge is short of CPU, and this app has the most requests.");
+        } else if (takePlace(box.id(), app)) {
             route.writeTo(request.headers());
             Envelope.writeReplyTimeout(edgesReplyTimeout, request.headers());
             forward(box);

@@ -1,17 +1,10 @@
 package lamplighter.transport.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-
 /** Decides what becomes of each request. It is called on the relay's event loops, and must not block. */
 @FunctionalInterface
 public interface Handler {
     /** A well-formed head has arrived. Forward or answer the exchange, now or later. */
     void handle(Exchange exchange);
-
-    /** On an edge, before {@link #handle}: in whose queue the request waits. */
-    default String appOf(Exchange exchange) {
-        return exchange.request().headers().get(HttpHeaderNames.HOST);
-    }
 
     /** A try at a new connection to the upstream has ended, its handshake included. */
     default void dialled(Upstream upstream, boolean connected) {}

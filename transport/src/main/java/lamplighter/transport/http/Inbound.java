@@ -111,11 +111,7 @@ final class Inbound extends Connection {
             reject(rejection);
         } else {
             exchange = new Exchange(this, loop, request);
-            if (loop.isOnBox()) {
-                loop.handler().handle(exchange);
-            } else {
-                loop.shedder().arrive(new NewRequest(exchange, this, loop));
-            }
+            loop.handler().handle(exchange);
         }
     }
 
@@ -288,6 +284,11 @@ final class Inbound extends Connection {
 
     InetSocketAddress peer() {
         return peer;
+    }
+
+    /** Whether this is called from within the reading of a request, which so has not been held. */
+    boolean isDispatching() {
+        return dispatching;
     }
 
     boolean isDraining() {

@@ -1,7 +1,5 @@
 package lamplighter.transport.http;
 
-import java.lang.management.ManagementFactory;
-
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -37,7 +35,7 @@ final class Loop {
     /** A task with no delay runs once the loop has next looked at its sockets, which a plain task need not wait for. */
     private final BandwidthScheduler bandwidth = new BandwidthScheduler(task -> after(0, task));
 
-    private final LoadShedder shedder = new LoadShedder(task -> after(0, task), System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    private final LoadShedder shedder = new LoadShedder(task -> after(0, task), System::nanoTime);
     private final DateHeader date = new DateHeader();
     private final Limits limits;
     private final Handler handler;

@@ -165,7 +165,8 @@ final class Reply {
         return goingAway && frames != null && frames.payloadLeft() <= MOST_READ_AHEAD;
     }
 
-    private void finish() { inbound.flushReply();
+    private void finish() {
+        inbound.flushReply();
         if (endsByClosing) {
             inbound.resetOnCloseUntilFlushed();
         }
