@@ -121,11 +121,12 @@ final class BindingAccess {
     }
 
     private void attempt(Call call) {
-        if (++tries == TRIES) {
+        int enough = TRIES * patience();
+        if (++tries == enough) {
             beatSoon.run(); // Only a beat can show that the rest of the bucket works.
         }
         Duration gap = context.bucketHealth().resendAfter();
-        next = context.after(tries < TRIES ? gap : Spans.max(gap, LATER_TRIES), () -> attempt(call));
+        next = context.after(tries < enough ? gap : Spans.max(gap, LATER_TRIES), () -> attempt(call));
         long before = answered;
         send(call, result -> {
             if (result instanceof Failure failure) {

@@ -353,7 +353,8 @@ public final class Holding implements Tenure {
     void disownIfDark() {
         // Its apps' last commits get as long as any other.
         Duration patience = phase == Phase.STOPPED ? CommitQueue.ANSWER_WITHIN : DisownedSlots.PATIENCE;
-        if ((phase == Phase.STOPPED || phase == Phase.RELEASING) && context.elapsed(stoppedAt, patience)) {
+        LocalTick since = calling && awaitedTurn == null ? calledAt.orEarlier(stoppedAt) : stoppedAt;
+        if ((phase == Phase.STOPPED || phase == Phase.RELEASING) && context.elapsed(since, patience)) {
             disown();
         }
     }
