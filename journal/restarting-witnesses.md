@@ -59,3 +59,17 @@ a length where it found a yes or no. `recover` waits up to ten minutes unasked.
 | Ends of rides in turn | 1.3 s dark for each hostname of the pool; 2.8 s at `budget=700` | 0.7 s; 0.95 s | `bin/simulate year --only 'for 120 s'`, one seed |
 
 I had expected turns to gain nothing at the default budget, since a pool's leases end over 4 s and its claims fit in that.
+
+## What the models did not find
+
+| found by | fault | mended by |
+|---|---|---|
+| `container-ride-short`: 235 of 16,610 reads failed, and 31 hostnames moved afterwards | The drill's app commits before it listens, so it cannot wake in an outage. Its failures were then held against its box. | Such an app still cannot wake, and the drill now has one that only reads. A start that fails in a ride is not reported. |
+| A campaign with witnesses in every seed, 4 of 501 | An edge that had started from its disk refused the recovery of an emptied bucket, which has a new cluster id. | A higher floor comes first. |
+
+The drill's second run failed none of 16,794 reads in the outage. Its machine had a load of 40 to 85 on 32 cores, and edges were ready 4 to 13 s after their launch. Two hostnames moved afterwards, by rebalancing.
+
+## The production setting
+
+[The year's score](../docs/performance.md#a-year) gave 34.5 s at `witness-lease=1s` with instant starts before claims on a seal and turns for riders, and 18.3 s after. With starts of 2 s, the leases of 1 s and 3.5 s tie: a pause of 3 s
+costs as much as a failover and a start. Pauses of 1.5 s decide it, at 55 s against 26 s, and so do the failed reads. A lease of 2 s was not scored.

@@ -79,9 +79,11 @@ public record Candidate(int boxes, int edges, Settings settings, long seed) {
         fleet.runFor(WAKE);
         fleet.runFor(blow.strike(fleet).plus(AFTERMATH));
         long end = blow.length().toSeconds();
+        Dark last = sum(seconds.subMap(end - LAST_SECONDS, end)).times(1.0 / LAST_SECONDS);
+        // The reads of an outage's last seconds are held until it ends. In a longer one they would fail.
         return new Cost(
                 sum(seconds.tailMap(0L)).times(1 / blow.events(boxes)),
-                sum(seconds.subMap(end - LAST_SECONDS, end)).times(1.0 / LAST_SECONDS));
+                blow.kind() == Blow.Kind.OUTAGE ? new Dark(last.late, last.late, last.slowLate, last.slowLate) : last);
     }
 
     private static boolean startsSlowly(String name) {
