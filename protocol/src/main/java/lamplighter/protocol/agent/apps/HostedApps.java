@@ -53,6 +53,7 @@ public final class HostedApps implements Apps {
     private volatile boolean unreachable;
     private volatile List<AppLoad> load = List.of();
     private volatile Usage usage = Usage.NONE;
+    private volatile LocalTick surveyedAt = LocalTick.LONG_AGO;
     private boolean surveying;
     private boolean lapsed;
 
@@ -161,6 +162,7 @@ public final class HostedApps implements Apps {
                 Cost.of(host.starts().capacity(), mostRequests, host.starter().mostAwake());
         usage = Usage.of(all, limits, (int) Math.round(refused.at(traffic.now())));
         all.addAll(asleep);
+        surveyedAt = traffic.now();
         load = AppLoad.worthListing(all);
         surveying = false;
         if (!appsBySlot.isEmpty()) {
@@ -186,7 +188,13 @@ public final class HostedApps implements Apps {
     /** Any thread may ask. */
     @Override
     public List<AppLoad> load() {
-        return load.stream().filter(app -> appsBySlot.containsKey(app.slot())).toList();
+        List<AppLoad> surveyed = load;
+        // An heir compares ages of a few seconds, to tell a harmful app from a coincidence.
+        int seconds = (int) Math.round(Spans.seconds(traffic.now().since(surveyedAt)));
+        return surveyed.stream()
+                .filter(app -> appsBySlot.containsKey(app.slot()))
+                .map(app -> app.olderBy(seconds))
+                .toList();
     }
 
     @Override

@@ -182,4 +182,10 @@ public record AppLoad(
         }
         return loads.subList(0, count);
     }
+
+    public AppLoad olderBy(int seconds) {
+        Routed later = routed == null ? null : new Routed(routed.catalog(), routed.offset(), routed.age() + seconds);
+        return new AppLoad(
+                app, id, slot, perMinute, open, lasting, uses, startMillis, starting, later, trouble, troubleMillis);
+    }
 }
