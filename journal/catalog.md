@@ -149,4 +149,4 @@ also wrote an object for every unopened slot, for the sake of the first release;
 - Each commit that adds a name under a live wildcard hands the wildcard's slot over, even if no request ever named it. A generation is
   a slot's, so nothing smaller can be fenced.
 - An app that has no hostname keeps its rows until it is deleted, so churn without `apps delete` grows the catalog.
-- The page count is fixed. At ten million hostnames a fold would cost ten times as much; that has not been measured.
+- The page count was fixed, until [pages came to split](ten-million-apps.md).

@@ -33,7 +33,7 @@ A token with no scope has them all, so a token from 0.5.0 gains the fleet's call
 
 - `GET /v1/boxes` first read and sorted every hostname, as the command does. At a million that took 5.3 s, on the thread that commits sign-ups, and the edge peaked at 957 MiB. It now counts from the edge's own routes, on another thread.
 - Creation with a definition first passed through the catalog's writer four times, and took 3.42 and 4.70 at 50 a second with 40,000 apps. With two passes it takes 1.33 and 1.71.
-- At 200 a second it misses its target of 1.5 s by far. Sealing was the first guess, and wrong: with no secret it took 8.55 and 10.30. The cause has not been found.
+- At 200 a second it misses its target of 1.5 s by far. Sealing was the first guess, and wrong: with no secret it took 8.55 and 10.30. The cause was [the catalog's pages](ten-million-apps.md#pages).
 
 ## A deploy's wait
 
