@@ -12,7 +12,8 @@ A connection may carry another request only if both ends surely agree where the 
 | No reuse after a HEAD, a 204, a 304 or a request with a body | Mends the cases that were found. But Node lets an app write past its `Content-Length`, and nothing can see bytes that have yet to arrive. Not built. |
 | Reuse only after a chunked reply | Keeps the pool, and its races with a freeze and with the app's own timers, for few replies. Not built. |
 | No reuse (2c522d5) | Nothing is left to be wrong, but it starved busy Node apps; see below. |
-| **No reuse, but for a busy app that proves where its reply ended** | |
+| No reuse, but for a busy app that proves where its reply ended | 0.5.0. It failed requests of apps that had not asked for it. |
+| **No reuse, unless the app's owner says** | |
 
 The box sends no `Connection: close`. Some servers would then end their replies by closing, which hides a crash.
 
@@ -29,6 +30,22 @@ Two risks remain for those. One that blocks its loop beyond its `keepAliveTimeou
 that writes a visitor's bytes past its stated length could be made to imitate it.
 
 The same test found that a driver's `list` which failed for 2 s got an app at its own address killed as not listening, since every request needed one. A failed listing is asked again (`FailedListingTest`).
+
+## The owner says
+
+0.6.0 deletes the proof, the trial for lag and the fingerprint of uvicorn. No guess can be safe: the proof says where a reply ended, and not that the server will read on.
+Real servers got 150 requests a second for 8 s, from clients that wait 5 s. One run each, and no answer was wrong or a 502:
+
+| the app | Node 20, answered | uvicorn on uvloop |
+|---|---|---|
+| Works 4 ms within each request | all 1,206 | all 1,129 |
+| Works between requests, in slices of 20 ms | 325 of 1,104 | 373 of 1,008 |
+| The same with `keep-alive=on` | all 1,112 | all 1,088 |
+
+So the middle row is the price, and the changelog has its upgrade step.
+
+One question stays: whether a run reads chunks (`ChunkedUploads`). Without it, duplex exchanges with Node [would hang](bugs/K14-chunked-upload-arrives-empty.md). Nor can `keep-alive=on` imply it:
+Django behind gunicorn keeps connections, and takes a chunked body for an empty one.
 
 ## Cost
 

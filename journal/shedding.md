@@ -28,6 +28,34 @@ The shedder is the same in 0.5.0. Why that release stayed under the threshold wa
 
 `LoadShedderTest` has the traced pattern, a burst of handshakes beside one busy app, and several hot apps.
 
+## A lone hot app
+
+`ContainmentTest`'s starved edge, with 40 clients of one app, now and then refused nothing. The balance counted an app's first eight requests of a pass as other work, so
+n requests of a lone app gave n - 16. Clients that fall into three groups bring about 13 to each pass, and were never shed, however slow the passes.
+Now an app's ninth request takes those eight back, which gives n - 8. That follows from the arithmetic; no failing run was traced. `LoadShedderTest` has the case.
+
+It does not bring the lost site's refusals back. Each hot app gains 8 in a pass, or 16 with the halving, and the traced balance never rose above -712.
+
+## Queues for hot apps, which lost
+
+To close [K30](bugs/K30-overloaded-edge-sheds-nothing.md), a pass began only its first 16 requests as it read them. The rest queued by app, and each app began eight at the end of a pass.
+The code runs from the commit "Queue a hot app's requests, so that an edge past its peak serves the others" to "Go back to shedding without queues".
+
+On an edge with a whole core it worked. Beside 3,000 clients of one app (`bench/proxy/run 40000 overload`), four bystanders got 173, 487 and 1,161 answers a second, against 29, 45 and 57. Behind nginx they got none in runs of 1 s.
+
+On an edge with a few percent of a core it failed. One app got 1,000 requests a second, and a bystander 124 in all. One run each, at load averages of 50 to 120:
+
+| rule | the bystander's answered | the hot app's unanswered |
+|---|---|---|
+| **No queues** (three runs) | 123, 123, 124 | 0 |
+| Further turns for a sixteenth of a pass's time; newcomers are refused once the oldest has waited 1 s | 79 | 11,331 |
+| The same by the thread's CPU time, since waiting for a core had passed for other work | 81 | 17,574 |
+| Those that have waited 2 s are refused, and from then on those that wait 50 ms | 102 | 13,629 |
+| The same, armed also by 2 s of slow passes that leave a queue (two runs) | 79, 3 | 15,720, 11,345 |
+
+The likely cause, which was not traced: a client that is kept waiting opens another connection, and that costs more than a refusal. Once the hot app's clients time out, the bystander waits behind them in the listen queue, where no
+rule of ours reaches. A next try could queue only while no pass is slow, and refuse as today otherwise.
+
 ## Requests that wait for starts
 
 The same loss can fill an edge in another way. A request that waits for its app's start holds a client's connection, a connection to the box and one of the box's places.

@@ -16,3 +16,6 @@
 
 **A regression.** The first fix (2c522d5) dropped them on the box. An independent test found that a long job which sent `102 Processing` then got 504. The box sends the edge a bare 102 for each, which
 starts its clock anew: `LimitsTest.interimRepliesShowThatTheAppIsAtWork`.
+
+**Hints are back in 0.6.0,** for a GET from a client with no sign of a proxy, or from a trusted proxy that asks for them. The swap needs a reply that nginx thinks has no body, so a HEAD gets none, and a 103 loses its `Content-Length`.
+A proxy that hides itself and mistakes a 103 is beyond that rule: name it in `--trusted-proxies`. `NodeAppIT` runs all three recipes.

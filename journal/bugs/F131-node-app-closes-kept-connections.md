@@ -4,9 +4,9 @@
 
 **Cause.** Every Node app with eight connections open had them reused. The probe proves where a reply ended, and not that the server will read on.
 
-**Fix.** **Partly fixed.** Connections are reused only for an app that cannot accept in time: one that goes on answering for 250 ms while a probe on a new connection waits (`AcceptLag`). The script gets 200 for all of 14,287.
+**Fix.** Connections are reused only with `keep-alive=on`. 0.5.0 reused them for an app that could not accept in time, which still lost 18 of 1,405 requests when it blocked. That script now gets no 502 in 3,902.
 
-**What is open.** An app that does lag still loses such requests: 18 of 1,405 in `open-bugs/F131-lagging-node-app-closes-kept-connections.cjs`, which is expected to fail. So does one at a driver's own address.
+**What remains.** An app with that setting loses such requests.
 So does a server that shuts down with new connections unread: uvicorn with `--limit-max-requests 200` lost 3 of 3,898 requests in 20 runs, and 82 and 425 of about 3,900 when slow requests made hundreds queue for each next run.
 Sending the request again needs proof that it was not read, and none was found:
 
@@ -19,6 +19,6 @@ Sending the request again needs proof that it was not read, and none was found:
 | Sending the request's last bytes only once the app has read its first | By reading, the loop can block between the two reads, and its timer still fires first. Not built. |
 | No reuse | Two thirds of such an app's requests [fail](../one-connection-per-request.md). |
 
-**Test.** `ProbeTest.aBusyAppThatAcceptsInTimeGetsNoSecondRequestOnAConnection`.
+**Test.** `KeepAliveTest`.
 
-**Cost.** A busy Node app that keeps up pays for a connection with each request, and gets four probes a second. One that lags queues for up to 2 s before reuse begins.
+**Cost.** [F146](F146-busy-uvicorn-app-starves.md) holds for Node and uvicorn again.

@@ -6,13 +6,10 @@
 
 **Cause.** uvloop accepts one connection in each turn, as Node does, and only Node passes the probe.
 
-**Fix.** **Partly fixed.** uvicorn needs no probe: by its source (0.54), it raises an error when an app writes past a reply, and discards an unread body by itself. So an app that [lags](F162-uvicorn-closes-kept-connections.md), and whose reply says `Server: uvicorn` and promises
-`Keep-Alive` has its connections reused, but not after a reply without a body or a 5xx. The script gets 200 for all of 3,154, at a median of 0.02 s.
+**Fix.** `keep-alive=on`. 0.5.0 recognised Node and uvicorn by themselves, and so [failed requests of theirs](F131-node-app-closes-kept-connections.md).
 
-**What is open.** Any other server that accepts so slowly starves: `open-bugs/F146-unknown-server-that-accepts-slowly-starves.cjs`, expected to fail. A promise alone gave visitors each other's pages (F11).
+**What is open.** Without that setting, a server that accepts so slowly starves: `open-bugs/F146-unknown-server-that-accepts-slowly-starves.cjs`, expected to fail. A promise alone gave visitors each other's pages (F11).
 Learning a server's answer to the probe would show every probe to the app, and a request hidden in an unread body could imitate that answer.
 Without such a question there is no fix. The server cannot be made to accept faster, so a connection must be reused. But one that will write a stray reply later has sent the same bytes so far as one that will not, and that reply looks like the next.
 
-**Tests.** `ProbeTest.aLaggingUvicornThatPromisesToKeepAConnectionNeedsNoProbe` and `butItDoesAfterAnErrorOrAReplyWithNoBodyOrBehindAFront`.
-
-**Cost.** Such a uvicorn has the gap of F131, as it had in 0.4.0.
+**Test.** `KeepAliveTest`. [The figures](../one-connection-per-request.md#the-owner-says) are on real servers.

@@ -32,6 +32,6 @@ The last change was not measured alone. The case and its control pass, with 124 
 `appsTakeTurnsAtTheConnectionsThatAreBeingMade` and `aLoopThatIsLateMakesOneConnectionAtATime`.
 
 **What is open.** An edge learns a connection's app only by reading it, and begins each request as it reads it. So a bystander's new connection waits behind all that a hot app's clients opened before it.
-`AcceptTest.aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps` is expected to fail. Reading all before beginning any has not been tried.
+`AcceptTest.aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps` is expected to fail. Reading all before beginning any [helped a busy edge and harmed a starved one](../shedding.md#queues-for-hot-apps-which-lost).
 
 **Cost.** A starved edge refuses requests that might have been served late: 17 to 29% of the hot app's, against 11% that timed out without it. It opens many streams to one box more slowly; not measured.
