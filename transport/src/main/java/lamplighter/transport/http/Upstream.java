@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param reuse whether a connection may carry another request just now
  */
 public record Upstream(String id, String address, @Nullable String key, Check check, BooleanSupplier reuse) {
-    private static final BooleanSupplier ALWAYS = () -> true;
+    private static final BooleanSupplier ALWAYS = Boolean.TRUE::booleanValue;
 
     /** Decides whether a connection that has just been made leads to the upstream. It is unused until then. */
     @FunctionalInterface
