@@ -42,3 +42,22 @@ A page of 1,000 beats, under an agent's JVM flags (C1, serial collector), three 
 
 A warden at 3,000 boxes reads up to twelve pages a second on the thread that also beats: a third of a core, and 90 ms more on each
 failover. The scanner went back for listings and errors. The parser reads lifecycle rules, which are nested, and read once by `doctor`.
+
+## HTTPS
+
+The JDK's AES-GCM is fast only under the optimising compiler, which agents do not run. No figure before 0.6.0 showed that, since drills reached the store in plain.
+The calling thread's CPU for a get of 200 KB, the size of a listing of 600 beats, with the quick compiler; 200 calls after 200, once each on a busy machine:
+
+| plain HTTP | **BoringSSL** | the JDK's TLS |
+|---|---|---|
+| 1.35 ms | 1.55 ms | 7.0 ms |
+
+Drills now use HTTPS. The audit does not, since its relays read the puts that pass.
+
+| related change, none of them timed | why |
+|---|---|
+| A 412 ends a connection only on MinIO | Elsewhere every lost race cost a handshake. |
+| After a server's fault, the next connection is made at once | A beat's last copy has 270 ms, and a distant box's handshakes take 120. |
+| Idle connections end after 5 s, not 12 | Calls to S3 are reported to fail after 10 s, and not after 5. |
+| Not done: a spare connection after a stall | In a brown-out every call stalls, and each would cost a handshake. So a last copy after a stall may still pay one. |
+| Not done: keeping a connection longer once its address has left DNS | That would delay a failover by DNS, to save one handshake in 10 s. |

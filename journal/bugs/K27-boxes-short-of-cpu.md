@@ -32,6 +32,9 @@ were checks of bindings. The simulator counts the same work as tasks a second, f
 
 So it is the price of three safeguards, and none can go without bringing a worse bug back. It comes to a third of a percent of a core for each box, which matters only where hundreds share a few cores, as in that drill.
 
+**In 0.6.0** an idle agent that is no warden takes 16 ms of CPU a second, against 10 with 0.3.0: nine or ten real boxes, 500 hostnames and one edge, a minute after their start, over plain HTTP on a busy machine.
+It took 25 before edges listed the bindings, though other changes came with that. The protocol thread has 9 against 6, and the link 2.6 against 0.9. A quarter of the 25 went into signing and sending calls.
+
 **Test.** `anIdleAgentHasAsLittleToDoAsItOnceHad` in `KnownGapsTest`, expected to fail.
 
 ## A box that kept being sealed was given slots again
