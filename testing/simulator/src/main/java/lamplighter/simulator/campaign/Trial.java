@@ -80,7 +80,7 @@ public final class Trial {
     private static final int HOSTNAMES_ADDED_LATER = 10;
 
     /** Of so many seeds, one moves the cluster to another bucket. */
-    private static final int MOVES_ONE_IN = Integer.getInteger("ONE_IN", 4);
+    private static final int MOVES_ONE_IN = 4;
 
     private final Size size;
     private final SeededRandom random;
