@@ -18,6 +18,7 @@ requests a second, to lose no commit, and to be safe with a box that is paused t
 - **Tags and stamps may change.** Hiding that needs an envelope on every object in the target for ever, and listings would still show the real tag. Three places took "another tag" for "another's write":
   `BeatWriter`, `RosterFollower` and `Slots`. Reading found the first two; the campaign found the third, as a slot that stayed a placeholder. Stored tags are only hints.
 - **The clock steps once,** to the target's. A lasting offset would spare the step, but would keep a wrong clock for schedules for ever. Rule 6 already bears steps.
+  Only stamps from after the start are translated. At first all were, so a silent beat looked like a copy, and a seed missed the 45 s.
 - **The stamp on `cluster` is mapped,** by `Cluster.Arrival`. Writing the new stamp into the roster races with a cold start.
 - **Creates cannot be fenced.** A node that has not heard of the move may create a page after the last listing, and name it in the target later. A check after each create would add a read to each fold.
   A time limit would bring clocks into rule 11. So the node remembers its creates until a later call shows that the mover will still list them, which costs no request.

@@ -46,12 +46,13 @@ final class Proposal {
     private final Context target;
     private final BucketMove proposed;
     private final Answers answers;
+    private StoreTime sourceNow = new StoreTime(0);
 
     Proposal(Session fleet, Context source, Context target, BucketAddress to, Progress progress) {
         this.fleet = fleet;
         this.source = source;
         this.target = target;
-        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, 0, 0);
+        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0);
         answers = new Answers(source, proposed.id(), progress);
     }
 
@@ -116,7 +117,8 @@ final class Proposal {
 
     private CompletableFuture<Void> decide(ETag proposal, BucketMove.Stage stage, Duration clockLead) {
         Duration spread = TargetCheck.spread(fleet.rosters().roster().timings());
-        var decided = new BucketMove(proposed.id(), proposed.to(), stage, clockLead.toMillis(), spread.toMillis());
+        var decided =
+                new BucketMove(proposed.id(), proposed.to(), stage, sourceNow, clockLead.toMillis(), spread.toMillis());
         return Futures.write(source, new Write(BucketMove.KEY, proposal, Json.encode(decided)))
                 .thenAccept(_ -> {});
     }
@@ -200,8 +202,10 @@ final class Proposal {
                         1,
                         _ -> Futures.list(source, Cluster.KEY)
                                 .thenCompose(first -> Futures.list(target, Cluster.KEY)
-                                        .thenAccept(second ->
-                                                readings.add(second.now().since(first.now())))))
+                                        .thenAccept(second -> {
+                                            sourceNow = first.now();
+                                            readings.add(second.now().since(sourceNow));
+                                        })))
                 .thenApply(_ -> readings.first().plus(StoreTime.GRAIN));
     }
 

@@ -2,6 +2,7 @@ package lamplighter.protocol.state.move;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Optional;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -12,15 +13,20 @@ import lamplighter.protocol.state.roster.RosterHead;
 /**
  * The source's record of a move. Once it says {@link Stage#BEGUN} it never changes, and there is no way back.
  *
+ * @param began by the source's clock
  * @param clockLeadMillis how far the target's clock is ahead
  * @param spreadMillis each box takes its beat across at a random moment within so long, or they would meet the throttle together
  */
-public record BucketMove(String id, BucketAddress to, Stage stage, long clockLeadMillis, long spreadMillis) {
+public record BucketMove(
+        String id, BucketAddress to, Stage stage, StoreTime began, long clockLeadMillis, long spreadMillis) {
     /** Keys that begin with this are about the move, and are not moved themselves. */
     public static final String KEY = RosterHead.SNAPSHOTS + "move";
 
     /** The mover leaves this in the target, so that a node can tell that the address leads it to the same bucket. */
     public static final String MARKER_KEY = KEY + "-marker";
+
+    /** Longer than any beat's period. Live beats must not look old, or the wardens would read them all at once. */
+    private static final Duration SILENT = Duration.ofSeconds(8);
 
     public enum Stage {
         PROPOSED,
@@ -52,8 +58,11 @@ public record BucketMove(String id, BucketAddress to, Stage stage, long clockLea
         return top.arriving() && root().equals(top.root());
     }
 
-    /** A stamp of the source, by the target's clock. */
+    /**
+     * A stamp of the source, by the target's clock. That of a beat which was already silent stays as it is, as in any step of the clock:
+     * if it rose, the beat would look like a copy, and its lease would be waited out again.
+     */
     StoreTime translate(StoreTime stamp) {
-        return new StoreTime(stamp.epochMillis() + clockLeadMillis);
+        return began.since(stamp).compareTo(SILENT) < 0 ? new StoreTime(stamp.epochMillis() + clockLeadMillis) : stamp;
     }
 }

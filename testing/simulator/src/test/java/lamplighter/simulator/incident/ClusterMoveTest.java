@@ -16,6 +16,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Departure;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
@@ -243,6 +244,26 @@ class ClusterMoveTest extends Incident {
 
         assertThat(count(Event.DAMAGE_FOUND)).isZero();
         everythingIsServed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-600, 600})
+    void aMoveDoesNotPutOffASealThatIsDue(int clockLead) {
+        start(6, 12, 6, lease(20));
+        cluster().add(SECOND, Set.of()).stepClock(seconds(clockLead));
+        BoxMachine dead = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(dead);
+        Command mover = move(SECOND);
+        mover.process().trap(point -> point.equals("put cluster"), () -> {
+            dead.powerOff();
+            mover.pause(seconds(15));
+        });
+
+        runUntil(() -> !isMember(life));
+
+        assertThat(cluster().isMoving()).isTrue();
+        assertThat(secondsSince(life.lastBeatAt())).isLessThan(25);
+        complete(mover);
     }
 
     @Test
