@@ -89,4 +89,5 @@ A holder cannot renew while it works its rows out, so it adds 6 s for each milli
 
 - **An import of 40,000 in 6 s.** Opening 8,192 slots is 16,384 puts, which take 7 s at the 2,360 a second that a command may use. See [K44](bugs/K44-late-create-hides-a-lost-binding.md#why-one-put-is-not-enough).
 - **An edge within 600 MB at ten million.** Its pages take 346 MB, outside the heap. The heap grows to 192 MB while they load, with 14 MB live. `MaxNewSize=48m` gave 751 MB, `GCTimeRatio=3` 672, and `G1ExpandByPercentOfAvailable=1` 649.
+- **An export of ten million, with its ids, imported within 2 GB.** It took 2,469 MB, and 175 s at a load of 70. The ids need two more hash tables.
 - `recover`, `restore` and `cluster upgrade` still hold every row as objects, and have not run at this size.
