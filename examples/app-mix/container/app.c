@@ -1,4 +1,4 @@
-// The app of the container fleet. It answers GET / and POST / as the demo app does.
+// The app of the container fleet. It answers GET / and POST / as the demo app does, and can share its state.
 //
 // /profile gives the milliseconds of its start on an idle core, and its MiB of memory. The first half of the start is CPU, and
 // the second a wait. It then reads its state, and listens only once it has committed: so any answer shows a first commit.
@@ -24,7 +24,7 @@ static long now_ms(clockid_t clock) {
   return now.tv_sec * 1000 + now.tv_nsec / 1000000;
 }
 
-// Calls the state API, and returns the status, or 0. The number that the reply's body begins with goes into `count`.
+// Calls the state API, and returns the status, or 0. The count in the reply goes into `count`.
 static int state(const char *method, const char *body, long *count) {
   char ip[16], path[128], reply[4096];
   int port, status = 0;
@@ -38,7 +38,9 @@ static int state(const char *method, const char *body, long *count) {
             method, path, ip, port, getenv("LAMPLIGHTER_STATE_TOKEN"), strlen(body), body);
     reply[fread(reply, 1, sizeof reply - 1, api)] = 0;
     char *content = strstr(reply, "\r\n\r\n");
-    if (content && sscanf(reply, "%*s %d", &status) == 1 && status == 200 && count) *count = atol(content);
+    if (content && sscanf(reply, "%*s %d", &status) == 1 && status == 200 && count &&
+        sscanf(content, " {\"count\":%ld", count) != 1)
+      errx(1, "the state is not a counter's");
   }
   fclose(api);
   return status;
@@ -46,9 +48,9 @@ static int state(const char *method, const char *body, long *count) {
 
 // Returns the new count once it is saved, or -1. The state names the run, so that no commit repeats an earlier one.
 static long add(int more) {
-  char body[48];
+  char body[80];
   pthread_mutex_lock(&committing);
-  sprintf(body, "%ld %ld", issued += more, began_ms);
+  sprintf(body, "{\"count\":%ld,\"began_ms\":%ld}", issued += more, began_ms);
   long count = state("PUT", body, NULL) == 204 ? saved = issued : -1;
   pthread_mutex_unlock(&committing);
   return count;
