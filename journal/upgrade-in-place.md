@@ -68,4 +68,4 @@ Times are of reads, in ms, p99 and most. "Near" means open within a second of th
 | 60, 3, 180 | 130 | 91,966 | 0 | 429, 806 | 18,568, 21,325 |
 | 60, 3, 120, at 360 requests a second | 105 | 60,108 | 0 | 465, 856 | 486, 804 |
 
-No WebSocket failed, and no app restarted or moved. The times of a run at a load over 32 say little of the product. In the third, waits grew on every box alike, far from any hand-over too. So what `WarmUp` gains by itself is not measured.
+No WebSocket failed, and no app restarted or moved. The times of a run at a load over 32 say little of the product. In the third, the median of all reads during the upgrade was 5 s. What `WarmUp` gains by itself is not measured.
