@@ -108,7 +108,7 @@ final class App {
         noteUnanswered();
         if (run != null && run.takesRequests()) {
             forward(request, run);
-        } else if (!tenure.isOpen()) {
+        } else if (!tenure.isOpen() || box.retired) {
             request.turnAway(Refusal.MOVING);
         } else if (lapsed) {
             request.turnAway(Refusal.LEASE_LAPSED);
@@ -372,7 +372,7 @@ final class App {
         if (run == null) {
             return List.of();
         }
-        run.answering();
+        run.stopWatching();
         return run.toCarry();
     }
 

@@ -116,6 +116,14 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
                 .toList();
     }
 
+    /** Another agent judges it from now on. */
+    void stopWatching() {
+        hangs().clear();
+        if (state == State.WAKING) {
+            end();
+        }
+    }
+
     long firstGeneration() {
         return tenure.firstGeneration();
     }
