@@ -123,7 +123,9 @@ final class RosterPolling {
                 if (!context.elapsed(returned, Deadlines.KNOWN_AFTER_OUTAGE)) {
                     seal = seal.orEarlier(returned.plus(timings.grace().multipliedBy(2)));
                 }
-                at = at.orEarlier(last.isBefore(seal) ? seal.plus(Spans.times(close, phase)) : last.plus(close));
+                LocalTick look = last.isBefore(seal) ? seal.plus(Spans.times(close, phase)) : last.plus(close);
+// While many die, each mark names a seal that is about to be due. A slow bucket cannot afford a look for each.
+at = at.orEarlier(context.bucketHealth().isSlow() ? look.orLater(follower.readAt().plus(close)) : look);
             }
         }
         next.cancel();
