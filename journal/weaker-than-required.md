@@ -22,7 +22,7 @@ An independent reading of 0.4.0's documents found 37 such places, and twelve whe
 | Generations can fall after a step of the store's clock, or an `init` | [K5](bugs/K5-generations-fall-after-a-clock-step.md), [K7](bugs/K7-init-restarts-generations.md) |
 | A restore goes unnoticed, and an owner serves on a deleted binding | [K8](bugs/K8-unnoticed-restore.md), [K15](bugs/K15-owner-discards-the-only-copy.md) |
 | The deadlines after an outage are missed in four ways | [K22](bugs/K22-clock-steps-back-before-the-last-beat.md), [K23](bugs/K23-mass-death-in-an-outage.md), [K24](bugs/K24-deleted-beat-after-an-outage.md) |
-| The 60 s is missed in a brown-out at larger sizes | [K20](bugs/K20-third-of-3000-boxes.md), [K21](bugs/K21-many-slots-in-a-brown-out.md) |
+| The 45 s can be missed in a brown-out at 3,000 boxes | [K20](bugs/K20-third-of-3000-boxes.md) |
 | The 60 s needs `budget` to be true, and leaves out heirs that fail as they claim | [F65](bugs/F65-low-budget-before-the-import.md), [F169](bugs/F169-site-that-cannot-write-bindings.md) |
 | Boxes that are out of CPU are sealed | [K27](bugs/K27-boxes-short-of-cpu.md). Their beats do not succeed, so the promise is kept. |
 | The simulator demands the 60 s only of a fleet with one sound box | [K38](bugs/K38-checks-weaker-than-the-promises.md) |

@@ -14,4 +14,4 @@
 
 **Cost.** If something throttles one box's writes of bindings alone, the slot that it is handing over stays dark until that ends, or the box is evicted.
 
-**What is open.** That dark slot. `aSlotLeavesABoxWhoseReleaseAloneIsThrottled` in the simulator's `KnownGapsTest` is expected to fail.
+**Since then.** The slot goes by [a release through the beat](../release-through-the-beat.md), and no box seals itself for this. `ReleaseThroughTheBeatTest.aSlotLeavesABoxWhoseReleaseAloneIsThrottled` has it.

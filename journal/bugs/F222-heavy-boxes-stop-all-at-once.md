@@ -11,7 +11,7 @@
 That left boxes that hold far more than their weight's share, as just after many empty ones have joined: eight of them, with 8,192 slots, all went at once. Counting each box's slots would be exact, but the roster names heirs
 and not holders, so a box that has yet to release everything already counts as empty. The lightest go first, however. So a box also counts each one ahead of it as holding what it holds itself, which is an upper bound among boxes that are stopped together.
 A full box that was stopped a moment before a lighter one still counts for no more than that one's load, or its own weight.
-That is open, since a fix needs the number of slots that each box still holds. `PlacementTest.aLighterBoxWaitsForFullOnesThatWereStoppedJustBeforeIt` is expected to fail.
+Both estimates are now gone. The roster counts the slots that each box has been relieved of since it began to shut down, and the queue adds those up. `PlacementTest.aLighterBoxWaitsForFullOnesThatWereStoppedJustBeforeIt` has the last case.
 
 **Tests.** In `PlacementTest`, `heavyBoxesThatAreStoppedTogetherTakeTurnsByTheirWeight` and `soDoThoseThatHoldFarMoreThanTheirShare`, each seen to fail without its fix. The second case was not run on real processes.
 

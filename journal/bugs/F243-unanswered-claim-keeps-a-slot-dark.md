@@ -17,11 +17,11 @@ So that is not done in `ConditionalWrite`, for every write. A commit that is nev
 
 **Cost.** One read in 5 s for each claim that hangs, within the box's budget, until some box has the slot.
 
-## What is left (open)
+## What was left
 
 If the box loses its reads of bindings too, in the instant between a claim's landing and its answer, the slot is dark until they work again or the box is evicted. The box calls itself unwell, but `status` counts the slot as served.
 
 The box could end itself, as in F64. But there the slot is surely dark, and here the box cannot tell whether its claim landed, or whether any box can reach the bindings. Were that prefix to fail for everyone during a failover,
 each heir with a claim on its way would end, and all the slots that it serves would go dark. That takes a fault that begins within some seconds, and this one a fault that begins within one reply. It was not built.
 
-`aClaimThatLandsUnansweredIsServedThoughItsBoxCannotReadItBack` in `KnownGapsTest` is expected to fail.
+Fixed by [a release through the beat](../release-through-the-beat.md), which gives up that one slot. The test is in `ReleaseThroughTheBeatTest`.

@@ -1,4 +1,4 @@
-# K20: a third of 3,000 boxes are replaced late in a brown-out (open)
+# K20: a third of 3,000 boxes are replaced late in a brown-out (fixed in part)
 
 **Found by** the [sum of the deadlines](../../docs/how-it-works.md#the-deadlines-as-a-sum), which gives 45 s and 83 s. Two simulated incidents at a tenth of the size had kept both deadlines.
 
@@ -17,12 +17,12 @@ which made the work later, and so brought more of them in.
 
 **Fix so far.** On a slow bucket, a box beyond the first 32 that is being throttled, or has seen 32 before it beating, waits 10 s longer, and only for a late mark.
 
-**Why it stays open.** The beats and polls of 3,000 boxes take 800 to 1,000 of the brown-out's 1,000 requests a second. The 2,000 calls of the seals then take 20 s, and can begin only when the 20 s leases end.
+**Why it stayed open.** The beats and polls of 3,000 boxes take 800 to 1,000 of the brown-out's 1,000 requests a second. The 2,000 calls of the seals then take 20 s, and can begin only when the 20 s leases end.
 `cluster set` warns of this fleet, and names a `budget` that would do by the sum.
 
-**Left to try.** Have survivors poll less often while the mark is being renewed.
+**Since then.** With [seals first](../seals-first.md) the 60 s is kept, and the 45 s in some draws. That page has the runs.
 
 **Cost.** If all of the first 32 die just after such a spell, the takeover is 10 s later. The sum does not have that term: its brown-out has a third of the boxes die, who would not be those 32.
 At 600 boxes, with all but the last in rank dying after such a spell, twelve draws were known in 19 to 29 s and rebound in 35 to 40 s. `StandInTest` keeps one.
 
-**Test.** `theWorstCaseOfThreeThousandBoxesFitsTheDeadlines` in `KnownGapsTest`, expected to fail. It checks the sum. The simulation takes three minutes, so no test shows the fix.
+**Tests.** `DeadlinesTest.theWorstCaseOfThreeThousandBoxesFitsTheDeadlines` checks the sum. `JAVA_TOOL_OPTIONS=-Dwide bin/test StrainedBucketTest` has the full size.

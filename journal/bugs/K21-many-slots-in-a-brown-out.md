@@ -1,4 +1,4 @@
-# K21: 16,384 slots are not all claimed within 60 s in a brown-out (fixed in part)
+# K21: 16,384 slots are not all claimed within 60 s in a brown-out (that setting is now refused)
 
 **Found by** the simulator. All figures are simulated.
 
@@ -26,8 +26,8 @@ Choosing the standbys only among boxes whose last beat was on time did no better
 **The cold start, mended.** Over five seeds it took 56 to 59 s, and after an unrelated change 56 s to over 60, which failed its test. The operator now lists the created objects' tags in one object (`InitialTags`),
 so that no first claim needs a read. The same five seeds take 30 to 35 s. Each box reads the whole list, about 0.7 MB at this size, which the simulator does not charge for.
 
-**Tests.** `ManyOrphansTest.sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls`. What is left: `sixteenThousandSlotsOutlastTheLossOfSitesInABrownOut` in `KnownGapsTest`, expected to fail. It also kills most of the third site, so as to miss in most draws.
+**Tests.** `ManyOrphansTest.sixteenThousandSlotsAreClaimedInABrownOutThatAlsoFailsCalls`. The default budget now allows about 10,500 slots at 600 boxes, and `StrainedBucketTest` loses the sites at that size: see [seals first](../seals-first.md).
 
 **Cost.** A box with no edge looks for reports every 15 to 30 s, and does not repeat a look that fails.
 
-**Perhaps seen again** at seed 1076000013 of the reference size, at ce69fa66. Slot 12934 had no owner for 59.6 s, though a box could have taken it, and `ReboundIn60` failed. It was not replayed or traced, so it may be another bug.
+**Perhaps seen again** at seed 1076000013 of the reference size, at ce69fa66. Slot 12934 had no owner for 59.6 s, though a box could have taken it, and `ReboundIn60` failed. That was another bug, an heir that could not write: see [a release through the beat](../release-through-the-beat.md).

@@ -37,3 +37,5 @@ With 400 survivors, their beats and close polls take over half of the bucket. Th
 A box that was cut off was sealed 35 s after its last beat, and left the roster a second later. One box still listed it at 44.8 s, which was 25 s after the throttle eased. Why the seal and that box's read were late was not traced.
 
 **Test.** `aFewSurvivorsSealSixHundredBoxesSoonAfterAnOutageEndsInABrownOut` in `KnownGapsTest`, expected to fail.
+
+**With 100 to 400 survivors** it is nearer, and still open: see [seals first](../seals-first.md).

@@ -124,8 +124,12 @@ final class RosterPolling {
                     seal = seal.orEarlier(returned.plus(timings.grace().multipliedBy(2)));
                 }
                 LocalTick look = last.isBefore(seal) ? seal.plus(Spans.times(close, phase)) : last.plus(close);
-// While many die, each mark names a seal that is about to be due. A slow bucket cannot afford a look for each.
-at = at.orEarlier(context.bucketHealth().isSlow() ? look.orLater(follower.readAt().plus(close)) : look);
+                // While many die, each mark names a seal that is about to be due. A slow bucket cannot afford a look
+                // for each.
+                at = at.orEarlier(
+                        context.bucketHealth().isSlow()
+                                ? look.orLater(follower.readAt().plus(close))
+                                : look);
             }
         }
         next.cancel();

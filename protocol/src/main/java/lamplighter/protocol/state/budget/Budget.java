@@ -41,9 +41,9 @@ public final class Budget {
     private static final double MOST_BORROWED = 0.9;
 
     /** Of the budget, while seals go first. It is half of the least that claims get in a brown-out. */
-private static final double LEFT_TO_SEALS = 0.025;
+    private static final double LEFT_TO_SEALS = 0.025;
 
-private static final double CATCHING_UP = 2;
+    private static final double CATCHING_UP = 2;
     private static final double MOST_CATCHING_UP = 8;
     private static final Duration WORTH_LONGER_LEASES = Duration.ofSeconds(3);
 
@@ -187,7 +187,10 @@ private static final double CATCHING_UP = 2;
         if (!context.elapsed(health.returnedAt().orEarlier(wokenAt), Deadlines.KNOWN_AFTER_OUTAGE)) {
             return fleet.brownOutRate(fleet.closePoll().dividedBy(2));
         }
-        return sealsGoFirst() ? fleet.brownOutRate(fleet.closePoll()) - LEFT_TO_SEALS * fleet.settings().budget() : fleet.brownOutRate();
+        return sealsGoFirst()
+                ? fleet.brownOutRate(fleet.closePoll())
+                        - LEFT_TO_SEALS * fleet.settings().budget()
+                : fleet.brownOutRate();
     }
 
     /** On a slow bucket, from when a seal is due until every box has had its turn to read of it. */

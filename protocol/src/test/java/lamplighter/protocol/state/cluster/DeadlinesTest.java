@@ -16,6 +16,7 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlinesTest {
@@ -49,16 +50,18 @@ class DeadlinesTest {
                 .contains("no budget is enough");
     }
 
-    /** Its standbys have read, so a seal for each box and a write for each slot are left, and 2 s to make them in. */
+    /** Its standbys have read, so a seal for each box and a write for each slot are left. They begin as the first lease ends. */
     @ParameterizedTest
-    @ValueSource(ints = {600, 1000, 3000})
-    void theMostSlotsKeepTheDeadlinesAndLetALostSiteBeClaimedAsItsLeasesEnd(int boxes) {
+    @CsvSource({"600, 8.5", "1000, 9.5", "3000, 11"})
+    void theMostSlotsKeepTheDeadlinesAndLetALostSiteMeetItsTarget(int boxes, double targetSeconds) {
         int most = of(Settings.DEFAULT, boxes, 1).mostSlots(1 << 22);
 
         assertThat(of(Settings.DEFAULT, boxes, most).objection()).isEmpty();
         assertThat(of(Settings.DEFAULT, boxes, most + 1).objection()).isPresent();
-        assertThat((boxes + most) / 3.0 / new Timings(Settings.DEFAULT, 2 * boxes / 3).spareRate())
-                .isLessThan(2);
+        var fleet = new Timings(Settings.DEFAULT, boxes);
+        double work = (boxes + most) / 3.0 / new Timings(Settings.DEFAULT, 2 * boxes / 3).spareRate();
+        assertThat(Spans.seconds(fleet.lease().minus(fleet.beatPeriod())) + work)
+                .isLessThan(targetSeconds);
     }
 
     @Test
