@@ -85,7 +85,7 @@ class FormatTest {
                         {"type":"Hint","serial":2,"epoch":5,"wanted":[],"catalog":9,"reach":{"works":true,"blamed":false,"pace":"USUAL","edges":2}}"""),
                 new Golden(ToEdge.class, """
                         {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,"held":[],"dropped":[],\
-                        "bucketAgeMillis":40,"catalog":9,"edges":2}"""),
+                        "bucketAgeMillis":40,"readsFail":false,"catalog":9,"edges":2}"""),
                 new Golden(ToEdge.class, """
                         {"type":"Ping"}"""),
                 new Golden(ToBox.class, """
@@ -105,7 +105,7 @@ class FormatTest {
                         "lineup":{"seats":[{"edge":"e1/r","since":1}]},"oldestTerm":4}"""),
                 new Golden(ToEdge.class, """
                         {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,\
-                        "held":[[4,3,1,2,false]],"dropped":[1],"bucketAgeMillis":40,"catalog":9,"edges":2}"""));
+                        "held":[[4,3,1,2,false]],"dropped":[1],"bucketAgeMillis":40,"readsFail":false,"catalog":9,"edges":2}"""));
     }
 
     @ParameterizedTest

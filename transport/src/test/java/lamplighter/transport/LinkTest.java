@@ -103,7 +103,7 @@ class LinkTest {
             assertThat(box.next()).isEqualTo(new ToBox.Vouch(1, i, 0));
         }
         var word = new ToEdge.Word(
-                1, 2, 3, Collections.nCopies(40_000, new ToEdge.Held(1, 1, 2, 3, false)), List.of(), 0L, 0L, 1);
+                1, 2, 3, Collections.nCopies(40_000, new ToEdge.Held(1, 1, 2, 3, false)), List.of(), 0L, false, 0L, 1);
         boxThread.execute(() -> accepted.join().send(word));
         assertThat(word.equals(edge.next())).isTrue();
         boxThread.execute(() -> accepted.join().close());

@@ -337,7 +337,7 @@ final class EdgeSessions {
                     source.roster().epoch(),
                     held,
                     dropped,
-                    bucketAge,
+                    bucketAge, context.bucketHealth().rosterReads().mostlyFails(),
                     catalog.newest(),
                     linkedEdges()));
             if (reach.works()

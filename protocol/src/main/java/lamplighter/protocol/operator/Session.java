@@ -55,8 +55,9 @@ public final class Session {
 
     public Session(Context outer, CatalogReader.Known pages) {
         deadline = new CommandDeadline(outer, this::fail);
-        context = new Budget(deadline.context(), () -> rosters().roster().timings(), () -> true)
+        Context paced = new Budget(deadline.context(), () -> rosters().roster().timings(), () -> true)
                 .as(Priority.HOUSEKEEPING);
+        context = paced.taking(new BoxesFirst(paced, outer.bucketHealth()));
         rosters = new RosterFollower(context, () -> {});
         catalogs = new CatalogReader(context, pages);
         headCopy = new SpareCopy<>(context, CatalogHead.COPY_KEY, CatalogHead.class, CatalogHead::version);

@@ -44,6 +44,11 @@ final class Staleness {
     private LocalTick boxesAnsweredSince = LocalTick.LONG_AGO;
     private LocalTick boxesAnsweredAt = LocalTick.LONG_AGO;
     private long newestCatalog = -1;
+
+    /** When the bucket last answered a box that was not just lucky. */
+    private LocalTick workedAt = LocalTick.LONG_AGO;
+
+    private boolean mayBeBehind;
     private volatile Level level = Level.CURRENT;
 
     Staleness(Context context) {
@@ -66,12 +71,13 @@ final class Staleness {
             boxesAnsweredSince = answered;
         }
         boxesAnsweredAt = boxesAnsweredAt.orLater(answered);
+        workedAt = word.readsFail() ? workedAt : workedAt.orLater(answered);
         newestCatalog = Math.max(newestCatalog, word.catalog());
     }
 
     /** Whether to ask the box that gave this word for the catalog's version. It may be that no edge can read it. */
     boolean takesQuery(ToEdge.Word word) {
-        boolean due = level == Level.CUT_OFF
+        boolean due = (level == Level.CUT_OFF || (mayBeBehind && level != Level.OUTDATED))
                 && context.elapsed(queriedAt, QUERY_GAP)
                 && word.bucketAgeMillis() < LONGEST_GAP.toMillis();
         queriedAt = due ? context.now() : queriedAt;
@@ -86,10 +92,12 @@ final class Staleness {
         Level before = level;
         if (unanswered.compareTo(CUT_OFF_AFTER) < 0 && !fromDisk) {
             level = Level.CURRENT;
+            mayBeBehind = false;
             newestCatalog = -1; // The boxes repeat it in every word, and a recovery may lower it.
         } else {
             Duration missed = boxesAnsweredAt.since(
                     boxesAnsweredSince.orLater(context.now().minus(unanswered)));
+            mayBeBehind = missed.compareTo(CUT_OFF_AFTER) >= 0;
             if (missed.compareTo(OUTDATED_AFTER) >= 0 && newestCatalog > catalog) {
                 level = Level.OUTDATED;
             } else if (level == Level.CURRENT || level == Level.ISOLATED) {
@@ -97,7 +105,7 @@ final class Staleness {
                         .filter(at -> !context.elapsed(at, CUT_OFF_AFTER))
                         .count();
                 Level unproven = 2 * heard > boxes ? Level.CURRENT : Level.ISOLATED;
-                level = missed.compareTo(CUT_OFF_AFTER) >= 0 ? Level.CUT_OFF : unproven;
+                level = missed.minus(boxesAnsweredAt.since(workedAt)).compareTo(CUT_OFF_AFTER) >= 0 ? Level.CUT_OFF : unproven;
             }
         }
         if (level != before) {

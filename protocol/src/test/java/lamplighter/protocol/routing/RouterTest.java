@@ -60,7 +60,7 @@ class RouterTest {
         cluster.startBoxes("a", "b");
         List<LinkListener<ToEdge>> boxes = new ArrayList<>();
         var edge = edgeOf(cluster, boxes);
-        var holdsNothing = new ToEdge.Word(1, 8000, 0, List.of(), List.of(), 0L, 0L, 1);
+        var holdsNothing = new ToEdge.Word(1, 8000, 0, List.of(), List.of(), 0L, false, 0L, 1);
         edge.start();
         cluster.world.runUntil(edge::isReady);
         edge.router().route("shop.example", 0);
@@ -84,7 +84,7 @@ class RouterTest {
         edge.start();
         cluster.world.runUntil(() -> edge.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(cluster.rows().getFirst().slot(), 1, 1, 0, false);
-        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, 0L, 1));
+        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, false, 0L, 1));
         assertThat(edge.router().peek("shop.example")).isInstanceOf(Decision.Forward.class);
         var asking = new CountDownLatch(1);
         var outcome = new AtomicReference<Decision>();
@@ -97,7 +97,7 @@ class RouterTest {
         asking.await();
 
         List<Integer> many = IntStream.range(0, 20_000).boxed().toList();
-        boxes.getFirst().received(new ToEdge.Word(1, 0, 0, List.of(), many, 0L, 0L, 1));
+        boxes.getFirst().received(new ToEdge.Word(1, 0, 0, List.of(), many, 0L, false, 0L, 1));
         request.join();
 
         assertThat(outcome).hasValue(new Decision.Hold(Refusal.MOVING));
@@ -113,7 +113,7 @@ class RouterTest {
         edge.start();
         cluster.world.runUntil(() -> edge.isReady() && !boxes.isEmpty());
         var held = new ToEdge.Held(cluster.rows().getFirst().slot(), 1, 1, 0, false);
-        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, 0L, 1));
+        boxes.getFirst().received(new ToEdge.Word(1, 8000, 0, List.of(held), List.of(), 0L, false, 0L, 1));
         Router router = edge.router();
         assertThat(router.account("shop.example", Refusal.BUCKET_AWAY).box()).isNull();
         assertThat(router.account("shop.example", Refusal.MOVING).moving()).isTrue();

@@ -28,7 +28,9 @@ public final class WorkingTime {
     private Duration rest = Duration.ZERO;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
     private LocalTick failedAt = LocalTick.LONG_AGO;
-    private boolean running;
+    
+    /** One bit for each of the latest sixteen calls, set if it failed. */
+    private char failures = 1;
 
     /**
      * @param gap the longest pause before a call that still counts
@@ -42,9 +44,9 @@ public final class WorkingTime {
 
     public void answered(LocalTick sent, LocalTick now) {
         Duration span = Spans.min(LONGEST_SPAN, now.since(answeredAt.orLater(sent.minus(gap))));
-        rest = rest.plus(running ? span : afterAFailure);
+        rest = rest.plus((failures & 1) == 0 ? span : afterAFailure);
         answeredAt = now;
-        running = true;
+        failures = (char) (failures << 1);
         while (rest.compareTo(STEP) >= 0) {
             rest = rest.minus(STEP);
             System.arraycopy(steps, 0, steps, 1, steps.length - 1);
@@ -54,7 +56,11 @@ public final class WorkingTime {
 
     public void failed(LocalTick now) {
         failedAt = now;
-        running = false;
+        failures = (char) (failures << 1 | 1);
+    }
+
+    public boolean mostlyFails() {
+        return Integer.bitCount(failures) > Character.SIZE / 2;
     }
 
     public LocalTick failedAt() {

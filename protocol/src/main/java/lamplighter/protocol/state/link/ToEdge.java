@@ -37,6 +37,7 @@ public sealed interface ToEdge {
      *     counts this from when it sent the hint, so a slow link buys no time.
      * @param epoch its roster's epoch
      * @param bucketAgeMillis how long ago it last read the roster
+     * @param readsFail whether most of its latest tries to read the roster failed
      * @param catalog the newest version of the catalog that any edge has told it of, or that it has read for one
      * @param edges how many edges are linked to it
      */
@@ -47,6 +48,7 @@ public sealed interface ToEdge {
             List<Held> held,
             List<Integer> dropped,
             long bucketAgeMillis,
+ boolean readsFail,
             long catalog,
             int edges)
             implements ToEdge {}

@@ -67,15 +67,23 @@ public final class BeatTable {
         for (ProgressMark.Silent silent : seen.mark().silent()) {
             Member member = follower.roster().member(silent.member());
             if (member != null && silent.watch() != null) {
+                of(member.box()).namedAs = member.number();
                 of(member.box()).takeUp(BeatAge.handedOn(silent.watch(), seen), silent.beatingAt());
             }
         }
-        beats.values().removeIf(observed -> observed.age == null && member(observed.box) == null);
+        beats.values().removeIf(observed -> observed.age == null && !isOfAMember(observed));
+    }
+
+    /** Every box asks this of those that the mark named, and only wardens can afford to index the whole fleet. */
+    private boolean isOfAMember(ObservedBeat observed) {
+        return (members.isEmpty() ? follower.roster().member(observed.namedAs) : member(observed.box)) != null;
     }
 
     /** For a box that goes off duty. Its watches stay good, but the bodies that it read grow stale. */
     public void forgetBodies() {
         wantsWrites = false;
+        members.clear();
+        indexedEpoch = 0;
         beats.values().forEach(observed -> {
             observed.read = null;
             observed.renewedAt = LocalTick.LONG_AGO;

@@ -39,6 +39,9 @@ final class ObservedBeat {
     @Nullable
     BeatAge age;
 
+    /** The member's number under which a progress mark last named it. */
+    int namedAs;
+
     int signal = ABSENT;
     LocalTick signalSince;
 

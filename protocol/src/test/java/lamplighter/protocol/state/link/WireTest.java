@@ -12,7 +12,7 @@ class WireTest {
         long most = Long.MAX_VALUE;
         var held = Collections.nCopies(Wire.MOST_SLOTS, new ToEdge.Held(Wire.MOST_SLOTS, most, most, most, false));
 
-        assertThat(Wire.encode(new ToEdge.Word(most, most, most, held, List.of(), most, most, 256)).length)
+        assertThat(Wire.encode(new ToEdge.Word(most, most, most, held, List.of(), most, false, most, 256)).length)
                 .isLessThan(Wire.MAX_MESSAGE_BYTES);
     }
 }

@@ -41,7 +41,7 @@ public final class ScenarioRun {
     /** A larger fleet is started in waves. Its storm of joins would take longer to simulate than any scenario. */
     private static final int MOST_AT_ONCE = 3000;
 
-    private static final int WAVE = 250;
+    private static final int WAVE = 500;
 
     private final Scenario scenario;
     private final World world;

@@ -1,5 +1,9 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.protocol.state.cluster.Hashes;
+
+import java.util.Comparator;
+
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -191,6 +195,12 @@ abstract class Incident {
         var boxes = new ArrayList<>(fleet.boxes());
         boxes.removeAll(wardens());
         return boxes;
+    }
+
+    BoxMachine lastInRank() {
+        return bystanders().stream()
+                .min(Comparator.comparingLong(box -> Hashes.mix(Hashes.of(box.name()))))
+                .orElseThrow();
     }
 
     IncarnationHistory lifeOf(BoxMachine box) {

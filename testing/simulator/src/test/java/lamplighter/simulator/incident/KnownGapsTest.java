@@ -106,14 +106,7 @@ class KnownGapsTest extends Incident {
         demand(tasks.get() <= 6 * 120, "at most six tasks a second, where 0.3.0 ran five");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/F178-roster-that-is-mostly-unreadable.md", withExceptions = Gap.class)
-    void anEdgeStaysReadyWhileNearlyAllOfEveryonesReadsOfTheRosterFail() {
-        open(30, 1);
-        fleet.store().refuse(Access.READ, "get roster", Failure.Kind.UNAVAILABLE, 0.93, FOR_GOOD);
-
-        demand(!within(600, () -> !edge().isReady()), "edges stay ready when the trouble is the bucket's");
-    }
+    
 
     @Test
     @ExpectedToFail(value = "journal/bugs/F56-throttling-ends-a-ride-out.md", withExceptions = Gap.class)

@@ -261,6 +261,15 @@ class OneSidedOutageTest extends Incident {
     }
 
     @Test
+    void anEdgeStaysReadyWhileNearlyAllOfEveryonesReadsOfTheRosterFail() {
+        open(30, 1);
+
+        fleet.store().refuse(READ, "get roster", UNAVAILABLE, 0.93, FOR_GOOD);
+
+        assertThat(fleet.runUntil(() -> !edge().isReady(), seconds(600))).isFalse();
+    }
+
+    @Test
     void anUnwellBoxThatDiesWhileMostReadsOfTheRosterFailIsSealedInTime() {
         open(6, 0);
         BoxMachine box = bystanders().getFirst();

@@ -1,5 +1,21 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.simulator.fleet.SimulatedFleet;
+
+import lamplighter.simulator.fleet.DefinitionCommand;
+
+import lamplighter.simulator.fleet.HostCommand;
+
+import lamplighter.simulator.fleet.Machine;
+
+import lamplighter.simulator.fleet.BoxMachine;
+
+import org.junit.jupiter.params.provider.ValueSource;
+
+import java.util.Map;
+
+import org.junit.jupiter.api.Test;
+
 import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.READ;
 import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +29,35 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The bucket comes back to a backlog, to few survivors, or only in part. */
 class ReturnFromOutageTest extends Incident {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deploysAndDeletionsThatQueuedUpWaitForTheBoxes(boolean silently) {
+        settle(60, 3, 240, Settings.DEFAULT.withBudget(300));
+        fleet.store().throttle(300, FOR_GOOD);
+        fleet.store().goAway(seconds(12), silently);
+        for (int number = 0; number < 120; number++) {
+            String app = SimulatedFleet.hostname(number);
+            fleet.operator().changeThrough(fleet.edges().get(number % 3), number % 2 == 0
+                    ? HostCommand.deleteApp(app)
+                    : new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, app, Map.of("env.A", "1")));
+            runFor(0.1);
+        }
+
+        assertThat(runUntil(() -> count(Event.RESUMED) == 60)).isLessThan(1.5);
+    }
+
+    @Test
+    void theLastBoxInRankSealsSixHundredInTimeThoughABrownOutFollows() {
+        settle(600, 0, 600, Settings.DEFAULT);
+        BoxMachine survivor = lastInRank();
+        fleet.store().goAway(seconds(50), true);
+        allBut(survivor).forEach(Machine::powerOff);
+        worstBrownOut();
+        runFor(50);
+
+        assertThat(runUntil(() -> survivor.agent().box().roster().members().size() == 1)).isLessThan(15);
+    }
+
     @ParameterizedTest
     @CsvSource({"UNAVAILABLE, false", "THROTTLED, false", "REJECTED, false", "UNAVAILABLE, true", "THROTTLED, true"})
     void oneThatRefusesEveryWriteAndAThirdOfTheReadsIsStillAway(Failure.Kind kind, boolean riding) {

@@ -74,9 +74,5 @@ class StandInTest extends Incident {
         assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
     }
 
-    private BoxMachine lastInRank() {
-        return bystanders().stream()
-                .min(Comparator.comparingLong(box -> Hashes.mix(Hashes.of(box.name()))))
-                .orElseThrow();
-    }
+    
 }

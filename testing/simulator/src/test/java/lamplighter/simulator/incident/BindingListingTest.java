@@ -1,0 +1,39 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.cluster.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An edge lists the bindings in their owners' place. */
+class BindingListingTest extends Incident {
+    @Test
+    void aQuietFleetReadsNoBinding() {
+        open(6, 1, 60, Settings.DEFAULT.withRebalance(false));
+        runFor(30);
+        var reads = new AtomicInteger();
+        fleet.boxes().forEach(box -> box.process().trap(point -> point.startsWith("get apps/"), reads::incrementAndGet));
+
+        runFor(60);
+
+        assertThat(reads).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostOneIsWrittenBack(boolean edgeDies) {
+        open(6, 1, 60, Settings.DEFAULT.withRebalance(false));
+        String key = Binding.key(shop().slot());
+        if (edgeDies) {
+            edge().powerOff();
+        }
+
+        fleet.store().table().lose(key);
+
+        assertThat(runUntil(() -> fleet.store().table().peek(key) != null)).isLessThan(edgeDies ? 18 : 7);
+    }
+}
