@@ -209,9 +209,11 @@ public final class BeatTable {
         }
         BucketHealth health = context.bucketHealth();
         LocalTick due = nextDue(observed);
-        Duration missed = health.writes().between(due, observed.seenAt);
+        // One slow listing must not make the whole fleet look late.
+        LocalTick seen = observed.seenAt.orEarlier(observed.asOf.plus(LATE));
+        Duration missed = health.writes().between(due, seen);
         return observed.signal == BoxState.UNWELL.signal()
-                ? Spans.min(missed, health.rosterReads().between(due, observed.seenAt))
+                ? Spans.min(missed, health.rosterReads().between(due, seen))
                 : missed;
     }
 

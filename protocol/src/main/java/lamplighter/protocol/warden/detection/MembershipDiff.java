@@ -116,7 +116,7 @@ public final class MembershipDiff {
         boolean deaf = beat.sequence() > 1
                 && table.isOnTime(observed)
                 && health.rosterReads()
-                                .between(observed.signalSince, observed.renewedAt)
+                                .between(observed.signalSince, context.now())
                                 .compareTo(HEARD_WITHIN)
                         >= 0
                 && !health.throttling(context.now());
