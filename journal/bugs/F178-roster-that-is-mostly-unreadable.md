@@ -29,3 +29,6 @@ refusing on a stale catalog. `anEdgeStaysReadyWhileNearlyAllOfEveryonesReadsOfTh
 **Tests.** `norWhileAFewOfTheRostersDoAndEveryListing` and `anUnwellBoxThatDiesWhileMostReadsOfTheRosterFailIsSealedInTime` in `OneSidedOutageTest`.
 
 **Cost.** While most reads of the roster fail, a box that fails its health check keeps its slots, and the death of an unwell box is known after 34 s and not 7.
+
+**The edge, since fixed.** A box's word now says whether most of its last sixteen tries to read the roster failed. Such a box's lucky read does not make an edge unready.
+It still counts towards refusing on a stale catalog. The test has moved to `OneSidedOutageTest`, and the wardens' part is now [one rule](../one-seal-rule.md).

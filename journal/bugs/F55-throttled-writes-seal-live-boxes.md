@@ -96,3 +96,8 @@ With today's rules, 3 of 6,600 simulated spells of 60 s sealed a live box (3 to 
 and one after 34 s in which nothing of that box's landed. Doubting the bucket at a warden's first failed write would end the first kind, and would slow an ordinary failover to 20 s whenever one write in eight had failed. It was not tried.
 
 `aBoxWhoseWritesAllFailWhileMostOfEveryonesDoIsNotSealed` in `KnownGapsTest` shows the second kind, and is expected to fail.
+
+## The one rule
+
+[One rule](../one-seal-rule.md) has since replaced all of the above. A warden now always writes before it seals, which makes the first kind a matter of calculated, small chance.
+The second kind stays: that test wants a box spared for 43 s while 55% of writes fail, and `HalfTheWritesRefusedTest` wants a dead one gone in 45 s while 50% do.

@@ -39,3 +39,5 @@ A box that was cut off was sealed 35 s after its last beat, and left the roster 
 **Test.** `aFewSurvivorsSealSixHundredBoxesSoonAfterAnOutageEndsInABrownOut` in `KnownGapsTest`, expected to fail.
 
 **With 100 to 400 survivors** it is nearer, and still open: see [seals first](../seals-first.md).
+
+**A lone survivor** now takes 12.5 to 13.9 s, over twelve seeds: see [the seal rule](../one-seal-rule.md).

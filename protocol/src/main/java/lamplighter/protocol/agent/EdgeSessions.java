@@ -337,7 +337,8 @@ final class EdgeSessions {
                     source.roster().epoch(),
                     held,
                     dropped,
-                    bucketAge, context.bucketHealth().rosterReads().mostlyFails(),
+                    bucketAge,
+                    context.bucketHealth().rosterReads().mostlyFails(),
                     catalog.newest(),
                     linkedEdges()));
             if (reach.works()

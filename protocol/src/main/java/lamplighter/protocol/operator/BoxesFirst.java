@@ -24,7 +24,9 @@ record BoxesFirst(Context context, BucketHealth health) implements RequestPermit
         if (health.isAway(context.now()) || context.elapsed(health.returnedAt(), BucketHealth.OUTAGE)) {
             context.permits().await(send);
         } else {
-            context.at(health.returnedAt().plus(BucketHealth.OUTAGE), () -> context.permits().await(send));
+            context.at(
+                    health.returnedAt().plus(BucketHealth.OUTAGE),
+                    () -> context.permits().await(send));
         }
     }
 }

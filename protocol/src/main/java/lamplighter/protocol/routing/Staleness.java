@@ -105,7 +105,9 @@ final class Staleness {
                         .filter(at -> !context.elapsed(at, CUT_OFF_AFTER))
                         .count();
                 Level unproven = 2 * heard > boxes ? Level.CURRENT : Level.ISOLATED;
-                level = missed.minus(boxesAnsweredAt.since(workedAt)).compareTo(CUT_OFF_AFTER) >= 0 ? Level.CUT_OFF : unproven;
+                level = missed.minus(boxesAnsweredAt.since(workedAt)).compareTo(CUT_OFF_AFTER) >= 0
+                        ? Level.CUT_OFF
+                        : unproven;
             }
         }
         if (level != before) {

@@ -28,7 +28,7 @@ public final class WorkingTime {
     private Duration rest = Duration.ZERO;
     private LocalTick answeredAt = LocalTick.LONG_AGO;
     private LocalTick failedAt = LocalTick.LONG_AGO;
-    
+
     /** One bit for each of the latest sixteen calls, set if it failed. */
     private char failures = 1;
 

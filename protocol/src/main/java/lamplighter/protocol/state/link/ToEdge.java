@@ -48,7 +48,7 @@ public sealed interface ToEdge {
             List<Held> held,
             List<Integer> dropped,
             long bucketAgeMillis,
- boolean readsFail,
+            boolean readsFail,
             long catalog,
             int edges)
             implements ToEdge {}

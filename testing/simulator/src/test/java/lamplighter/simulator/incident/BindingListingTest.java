@@ -16,7 +16,8 @@ class BindingListingTest extends Incident {
         open(6, 1, 60, Settings.DEFAULT.withRebalance(false));
         runFor(30);
         var reads = new AtomicInteger();
-        fleet.boxes().forEach(box -> box.process().trap(point -> point.startsWith("get apps/"), reads::incrementAndGet));
+        fleet.boxes()
+                .forEach(box -> box.process().trap(point -> point.startsWith("get apps/"), reads::incrementAndGet));
 
         runFor(60);
 

@@ -1,14 +1,11 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.protocol.state.cluster.Hashes;
-
-import java.util.Comparator;
-
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +17,7 @@ import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.warden.placement.Wardens;

@@ -106,8 +106,6 @@ class KnownGapsTest extends Incident {
         demand(tasks.get() <= 6 * 120, "at most six tasks a second, where 0.3.0 ran five");
     }
 
-    
-
     @Test
     @ExpectedToFail(value = "journal/bugs/F56-throttling-ends-a-ride-out.md", withExceptions = Gap.class)
     void aBoxThatStallsAsWritesBeginToBeThrottledRidesOnAfterwards() {

@@ -1,31 +1,23 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.simulator.fleet.SimulatedFleet;
-
-import lamplighter.simulator.fleet.DefinitionCommand;
-
-import lamplighter.simulator.fleet.HostCommand;
-
-import lamplighter.simulator.fleet.Machine;
-
-import lamplighter.simulator.fleet.BoxMachine;
-
-import org.junit.jupiter.params.provider.ValueSource;
-
-import java.util.Map;
-
-import org.junit.jupiter.api.Test;
-
 import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.READ;
 import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.DefinitionCommand;
+import lamplighter.simulator.fleet.HostCommand;
+import lamplighter.simulator.fleet.Machine;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bucket comes back to a backlog, to few survivors, or only in part. */
 class ReturnFromOutageTest extends Incident {
@@ -37,9 +29,12 @@ class ReturnFromOutageTest extends Incident {
         fleet.store().goAway(seconds(12), silently);
         for (int number = 0; number < 120; number++) {
             String app = SimulatedFleet.hostname(number);
-            fleet.operator().changeThrough(fleet.edges().get(number % 3), number % 2 == 0
-                    ? HostCommand.deleteApp(app)
-                    : new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, app, Map.of("env.A", "1")));
+            fleet.operator()
+                    .changeThrough(
+                            fleet.edges().get(number % 3),
+                            number % 2 == 0
+                                    ? HostCommand.deleteApp(app)
+                                    : new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, app, Map.of("env.A", "1")));
             runFor(0.1);
         }
 
@@ -55,7 +50,8 @@ class ReturnFromOutageTest extends Incident {
         worstBrownOut();
         runFor(50);
 
-        assertThat(runUntil(() -> survivor.agent().box().roster().members().size() == 1)).isLessThan(15);
+        assertThat(runUntil(() -> survivor.agent().box().roster().members().size() == 1))
+                .isLessThan(15);
     }
 
     @ParameterizedTest

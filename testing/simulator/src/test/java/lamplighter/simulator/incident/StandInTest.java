@@ -3,10 +3,8 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.beat.Beat;
-import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -73,6 +71,4 @@ class StandInTest extends Incident {
 
         assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
     }
-
-    
 }
