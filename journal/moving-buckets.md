@@ -18,7 +18,7 @@ requests a second, to lose no commit, and to be safe with a box that is paused t
 - **Tags and stamps may change.** Hiding that needs an envelope on every object in the target for ever, and listings would still show the real tag. Three places took "another tag" for "another's write":
   `BeatWriter`, `RosterFollower` and `Slots`. Reading found the first two; the campaign found the third, as a slot that stayed a placeholder. Stored tags are only hints.
 - **The clock steps once,** to the target's. A lasting offset would spare the step, but would keep a wrong clock for schedules for ever. Rule 6 already bears steps.
-  Only stamps from after the start are translated. At first all were, so a silent beat looked like a copy, and a seed missed the 45 s.
+  The source's stamps are translated, except those of beats that were already silent. At first those were too, so they looked like copies, and a seed missed the 45 s.
 - **The stamp on `cluster` is mapped,** by `Cluster.Arrival`. Writing the new stamp into the roster races with a cold start.
 - **Creates cannot be fenced.** A node that has not heard of the move may create a page after the last listing, and name it in the target later. A check after each create would add a read to each fold.
   A time limit would bring clocks into rule 11. So the node remembers its creates until a later call shows that the mover will still list them, which costs no request.
@@ -39,6 +39,9 @@ The fleet makes 830 requests a second, and its slowest request takes 0.9 s. Each
 
 The wrong guess was that boxes would hear of the move evenly over a poll. Half of them read the roster in the same second. The other surprise was the price of one throttle: a busy box halves its rate of commits,
 and at 600 boxes takes 20 s to double it again. In the third row, about 27 throttled requests caused the 5.8 s. So a move must not meet the throttle at all, and takes 110 s instead of 70.
+
+With the target's clock 10 minutes ahead, a later build still took 20.5 s. Edges relayed marks by the new clock to boxes that were still on the old one, and 950 times a box took over the wardens' work.
+A box now ignores a relayed mark that its own idea of the clock cannot date, and reads the roster: 3 takeovers, and 1.3 s in the first minute of the move.
 
 ## What the tests found
 
