@@ -42,6 +42,7 @@ and at 600 boxes takes 20 s to double it again. In the third row, about 27 throt
 
 With the target's clock 10 minutes ahead, a later build still took 20.5 s. Edges relayed marks by the new clock to boxes that were still on the old one, and 950 times a box took over the wardens' work.
 A box now ignores a relayed mark that its own idea of the clock cannot date, and reads the roster: 3 takeovers, and 1.3 s in the first minute of the move.
+The rest of it took 9.2 s: an edge's listing showed every owner new tags at once, and all read together. They now take turns.
 
 ## What the tests found
 

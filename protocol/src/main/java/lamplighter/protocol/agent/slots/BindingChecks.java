@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Roster;
 
 /**
@@ -22,6 +23,9 @@ final class BindingChecks {
 
     /** A bucket that is slow or throttles gets this many times fewer checks. */
     private static final int SLOWER_WHEN_STRAINED = 8;
+
+    /** Of the spare rate, for the first check that each box makes then. */
+    private static final double SHARE_AFTER_A_LISTING = 0.05;
 
     private final OwnershipContext ownership;
     private final Context context;
@@ -46,7 +50,10 @@ final class BindingChecks {
                 unchecked.add(slot);
             }
         });
-        checkNext();
+        // Every owner is told at the same moment, and in a move to another bucket each has tags that differ.
+        Timings fleet = ownership.roster().timings();
+        int place = ownership.self().number() % Math.max(1, fleet.boxes());
+        context.after(Spans.ofSeconds(place / (SHARE_AFTER_A_LISTING * fleet.spareRate())), this::checkNext);
     }
 
     private Duration round() {

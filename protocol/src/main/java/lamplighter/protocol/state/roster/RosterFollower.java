@@ -223,8 +223,11 @@ public final class RosterFollower {
         if (next == null || !isAuthentic.test(update.receipt())) {
             return;
         }
-        // After a step of the store's clock it would seem long overdue, and every box would take over. A read will date it.
-if (update.mark() != null && storeClock().since(update.mark().at()).abs().compareTo(Timings.MARK_LATE) < 0) { noteMark(update.mark(), next.revision(), storeClock());
+        // After a step of the store's clock it would seem long overdue, and every box would take over. A read will date
+        // it.
+        if (update.mark() != null
+                && storeClock().since(update.mark().at()).abs().compareTo(Timings.MARK_LATE) < 0) {
+            noteMark(update.mark(), next.revision(), storeClock());
         }
         boolean news = next.epoch() != roster.epoch();
         head = next;

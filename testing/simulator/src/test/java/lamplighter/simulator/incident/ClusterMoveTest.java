@@ -117,7 +117,7 @@ class ClusterMoveTest extends Incident {
     void atTheReferenceSizeNoRequestWaitsFiveSecondsThoughOneThrottleCoversBothBuckets() {
         start(600, 8192, 8192, Settings.DEFAULT.withRebalance(false));
         cluster().add(SECOND, OPAQUE).stepClock(seconds(600));
- load(200, 1);
+        load(200, 1);
         long began = fleet.world().now();
 
         Command mover = move(SECOND);
