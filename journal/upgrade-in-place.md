@@ -52,6 +52,7 @@ A signal that the JVM has caught and not yet dispatched at the `exec` is lost. S
   outage 10 s after an upgrade stopped the box. It now promises 5 s. It also gives them up only just after a beat has landed, so an upgrade that is tried as an outage begins keeps the ride.
 - A new guard was set up only once the old one had gone. An agent that was killed in between was sealed by nobody, and cost a lease. With the demo app the two now overlap. Other boxes keep that gap, in which they have no app running.
 - A retired agent went on timing a start that it had handed over. Seed 26002259 showed it: 30 s later it asked for a serving app to be killed. A real one has no pipe to the guard by then, and now it stops watching too.
+- The sizes that a box had measured seemed mere tuning, and were left out. With upgrades added to every seed, 2 of 200 then ran a box out of memory. They are carried now, and an inherited start has its reservation.
 - The test of faults first used one app throughout. After three dead boxes it was rightly held back as their cause.
 
 ## Evidence

@@ -54,7 +54,12 @@ final class BoxUpgrade implements Upgradable {
     record Offer(byte[] key) {}
 
     /** It is a stored format. A box with the demo app has no launcher. */
-    record State(SavedBox box, List<SavedApp> apps, GuardLink.Saved guard, GuardedLauncher.@Nullable Saved launcher) {}
+    record State(
+            SavedBox box,
+            List<SavedApp> apps,
+            List<SavedApp.Size> sizes,
+            GuardLink.Saved guard,
+            GuardedLauncher.@Nullable Saved launcher) {}
 
     private record Standstill(Pause protocol, Pause traffic, CarriedRequests carried) {}
 
@@ -96,6 +101,7 @@ final class BoxUpgrade implements Upgradable {
         Optional.ofNullable(state.box().complaint()).ifPresent(why -> agent.setHealthy(false, why));
         var carriers = new HashMap<Long, Carrier>();
         predecessor.retired().forEach(earlier -> carriers.put(earlier.pid(), retired.add(earlier)));
+        agent.apps.restore(state.sizes());
         for (SavedApp app : state.apps()) {
             agent.apps.restore(
                     box.gate(), box.restored(app.slot(), app.id()), app, pid -> requireNonNull(carriers.get(pid)));
@@ -167,6 +173,7 @@ final class BoxUpgrade implements Upgradable {
         var state = new State(
                 box.save(),
                 agent.apps.save(carried),
+                agent.apps.sizes(),
                 guard.save(descriptors::add),
                 launcher == null ? null : launcher.save(descriptors::add));
         return new Paused(

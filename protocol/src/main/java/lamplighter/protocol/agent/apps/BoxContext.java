@@ -1,6 +1,7 @@
 package lamplighter.protocol.agent.apps;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
@@ -49,6 +50,17 @@ final class BoxContext {
             footprints.pollFirstEntry();
         }
         return footprint;
+    }
+
+    List<SavedApp.Size> sizes() {
+        return footprints.entrySet().stream()
+                .map(app -> app.getValue().save(app.getKey()))
+                .filter(size -> size.neededBytes() > 0)
+                .toList();
+    }
+
+    void restore(SavedApp.Size size) {
+        footprints.computeIfAbsent(size.app(), _ -> new Footprint()).restore(size);
     }
 
     Habits habitsOf(Definition definition) {

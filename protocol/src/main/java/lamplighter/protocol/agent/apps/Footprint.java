@@ -3,6 +3,7 @@ package lamplighter.protocol.agent.apps;
 import java.time.Duration;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Resources;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,15 @@ final class Footprint {
     void ended() {
         peakInStart = Math.clamp(heldBytes(), peakInStart, 2 * peakInStart);
         last = RunUsage.UNKNOWN;
+    }
+
+    SavedApp.Size save(AppId app) {
+        return new SavedApp.Size(app, neededBytes(Definition.NONE), startCpu.toMillis());
+    }
+
+    void restore(SavedApp.Size saved) {
+        peakInStart = saved.neededBytes();
+        startCpu = Duration.ofMillis(saved.startCpuMillis());
     }
 
     Duration startCpu() {

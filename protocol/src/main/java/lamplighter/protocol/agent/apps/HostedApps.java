@@ -101,7 +101,7 @@ public final class HostedApps implements Apps {
         traffic.execute(() -> confirm(killEverything(), () -> {}));
     }
 
-    /** Whether they can be {@linkplain #save saved}. This and the next three are for the traffic thread. */
+    /** Whether they can be {@linkplain #save saved}. This and the next five are for the traffic thread. */
     public boolean areAtRest() {
         Preparer preparer = host.preparer();
         return preparer == null || preparer.isIdle();
@@ -111,6 +111,15 @@ public final class HostedApps implements Apps {
     public List<SavedApp> save(CarriedRequests carried) {
         return new TreeMap<>(appsBySlot)
                 .values().stream().flatMap(slot -> slot.save(carried)).toList();
+    }
+
+    public List<SavedApp.Size> sizes() {
+        return box.sizes();
+    }
+
+    /** Before the apps. An agent that had to guess them again could start more than fits. */
+    public void restore(List<SavedApp.Size> sizes) {
+        sizes.forEach(box::restore);
     }
 
     /** @param carriers by their processes */

@@ -132,6 +132,9 @@ final class Room {
     }
 
     void inherit(App app) {
+        if (app.isStarting() && isBounded()) {
+            reservations.put(app, needOf(app));
+        }
         awake.add(app);
         lookLater();
     }

@@ -27,6 +27,9 @@ public record SavedApp(
         Resources cost,
         List<Request> requests) {
 
+    /** What a box has measured of an app, which may be asleep. */
+    public record Size(AppId app, long neededBytes, long startCpuMillis) {}
+
     /** @param readyAt null while the run is starting */
     public record Times(
             @Nullable LocalTick readyAt,

@@ -209,7 +209,8 @@ final class DefinitionsHold extends Checker {
     private boolean returnsAfterADeploy(Lineage lineage, @Nullable RunTenure last, RunTenure run) {
         Binding binding = history.binding(run.slot().slot());
         if (last == null
-                || !last.slot().equals(run.slot())
+                || last.slot().slot() != run.slot().slot()
+                || last.slot().generation() != run.slot().generation()
                 || last.definition().version() != run.definition().version()
                 || binding == null) {
             return false;

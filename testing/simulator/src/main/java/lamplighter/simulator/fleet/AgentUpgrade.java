@@ -22,7 +22,7 @@ final class AgentUpgrade {
     private static final Duration TICK = Duration.ofMillis(20);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(45);
 
-    private record State(SavedBox box, List<SavedApp> apps) {}
+    private record State(SavedBox box, List<SavedApp> apps, List<SavedApp.Size> sizes) {}
 
     /** A box that has handed over, and the way by which the acting one hears of its requests. */
     private static final class Retired {
@@ -110,7 +110,9 @@ final class AgentUpgrade {
             ModelApps runs = agent.apps();
             var last = new Retired(agent.box(), new CarriedRequests(retired.size()));
             State state = Json.decode(
-                            Json.encode(new State(last.box.save(), runs.hosted.save(last.requests))), State.class)
+                            Json.encode(
+                                    new State(last.box.save(), runs.hosted.save(last.requests), runs.hosted.sizes())),
+                            State.class)
                     .orElseThrow();
             last.box.retire();
             last.requests.reportTo(news -> runs.traffic.execute(() -> last.carrier.heard(news)));
@@ -122,6 +124,7 @@ final class AgentUpgrade {
             }
             agent.replaceBox(next);
             next.restore(state.box());
+            apps.restore(state.sizes());
             runs.passTo(
                     apps,
                     () -> state.apps()
