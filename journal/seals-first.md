@@ -16,10 +16,12 @@ The survivors' beats and polls take about 600 of the 1,000 requests a second, an
 | Claims do not catch up while a seal is due (the same seed) | 19 | 35 | 49 | kept |
 | The one seal rule and the additive lease, from elsewhere; two other seeds, later in the brown-out | 13 | 51, 50 | 56, 58 | missed twice |
 | At most one poll in a close period; claims leave more to seals (the same two) | 13 | 46, 37 | 52, 50 | missed, kept |
+| The same, one more seed | 13 | 38 | 50 | kept |
+| Claims stay slow for a close period after a box reads of a death (the seed that missed, and a new one) | 13, 7 | 38, 33 | 54, 54 | kept twice |
 
 Each figure is one draw of three minutes, so the steps in one row were not measured apart.
 
-**What is left.** Boxes that have read of the deaths begin to claim while others have yet to. The bucket then throttles for some seconds, and the last box's poll can be late.
+**What is left.** Two draws are too few to call it fixed, with so little to spare. A burst of reads of beats also throttles the last claims. It is probably `Preparation`'s, and was not traced.
 
 ## 100 to 400 of 600 survive an outage ([K23](bugs/K23-mass-death-in-an-outage.md))
 

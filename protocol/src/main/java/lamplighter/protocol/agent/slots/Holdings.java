@@ -213,6 +213,9 @@ public final class Holdings {
         int[] standbys = roster.standbysSince(reconciled).toArray();
         int requests = requestsFor(roster, moves, standbys.length);
         budget.fleetGiven(requests, 3 * roster.slots() + roster.members().size());
+        if (!roster.departures().equals(reconciled.departures())) {
+            budget.memberLeft();
+        }
         reconciled = roster;
         access.rosterChanged();
         startGate.follow(roster);

@@ -126,6 +126,11 @@ public final class Budget {
         return Spans.ofSeconds(requests / spareRate());
     }
 
+    /** The roster has dropped a member, and other boxes have yet to read that. */
+    public void memberLeft() {
+        sealDueAt = context.now();
+    }
+
     public void wake() {
         wokenAt = context.now();
         lanes.values().forEach(Lane::wake);
