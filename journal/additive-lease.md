@@ -43,3 +43,11 @@ A listed tag only spares a read. It never counts as proof that a binding is curr
 
 **No run has finished yet.** Started all at once, half of the boxes had joined after 115 simulated seconds, so the scenario now starts them in waves. The next run filled 14 GB, partly because every box
 indexed the whole fleet at each epoch; only wardens now do. In the third, waves of 500 had stretched every lease to 20 s by 9,000 boxes, with no edge yet to spare the roster's reads.
+The scenario now starts its edges first.
+
+A tenth of that fleet ran for 140 s: 1,000 boxes on 300 requests a second, which state the same lease. One box died, and the throttle was later halved for 10 s. Neither run sealed a live box.
+
+| edges | requests a second | outcome |
+|---|---|---|
+| 3 | 280 | No lapse until the throttle was halved. That lapsed 225 leases, and the load was back to normal 20 s later. |
+| None | over 800, most of them refused | **Congested from the start, and stayed so,** with some 60 boxes on warden duty and about one lapse a second. |

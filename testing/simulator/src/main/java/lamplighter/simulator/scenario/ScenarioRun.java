@@ -38,10 +38,10 @@ public final class ScenarioRun {
     private static final Duration LONGEST_STEP = Duration.ofMinutes(5);
     private static final Duration EDGES_SETTLE = Duration.ofSeconds(15);
 
-    /** A larger fleet is started in waves. Its storm of joins would take longer to simulate than any scenario. */
+    /** A larger fleet is started in waves, after its edges. It would otherwise overload the bucket as it joins. */
     private static final int MOST_AT_ONCE = 3000;
 
-    private static final int WAVE = 500;
+    private static final int WAVE = 250;
 
     private final Scenario scenario;
     private final World world;
@@ -103,12 +103,16 @@ public final class ScenarioRun {
     /** In the order of a drill: the boxes, the hostnames, and then the edges. */
     private void bringUp(ScenarioRecord record) {
         fleet.makeCluster();
+        boolean inWaves = scenario.boxes() > MOST_AT_ONCE;
+        if (inWaves) {
+            fleet.startEdges();
+        }
         long poweredOn = record.now();
         for (FleetSpec.Pool pool : fleet.spec().pools()) {
             for (int i = 0; i < pool.boxes(); i++) {
                 fleet.addBox(pool.name(), 1);
                 int started = fleet.boxes().size();
-                if (started == scenario.boxes() || (scenario.boxes() > MOST_AT_ONCE && started % WAVE == 0)) {
+                if (started == scenario.boxes() || (inWaves && started % WAVE == 0)) {
                     await("every box to join", () -> history.roster().members().size() == started);
                 }
             }
@@ -125,7 +129,9 @@ public final class ScenarioRun {
             }
             return bound[0] == history.roster().slots();
         });
-        fleet.startEdges();
+        if (!inWaves) {
+            fleet.startEdges();
+        }
         fleet.runFor(EDGES_SETTLE);
         record.note(new Note.Slots(
                 history.catalog().grantedRows().stream().collect(Collectors.toMap(Row::name, Row::slot))));
