@@ -54,3 +54,4 @@ had a quiet minute. With the kept policy, 300 of 300 did.
 
 Seed 4000289 at f306e815 moved a few slots every minute for ten minutes. Its apps woke and slept at random, on boxes a fifth full. `Excesses` raises its threshold from the third round on, but it began the count again
 whenever a minute had passed since a round's *window*, even if that round's moves were still going on. It now counts from the last lasting excess, and the seed comes to rest.
+A later seed still did not, since the threshold grew little faster than it was forgotten. From the third round on it now grows 2.25 times, not 1.5. That seed was not replayed.

@@ -3,7 +3,9 @@ package lamplighter.protocol.agent;
 import java.time.Duration;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps slots from a box that keeps crashing or being sealed. Each beat states the strikes, and a crash adds one.
@@ -26,6 +28,7 @@ final class Strikes {
 
     private final Context context;
     private final long since;
+    private @Nullable LocalTick admittedAt;
     private boolean compared;
     private int count;
     private boolean onProbation;
@@ -42,7 +45,9 @@ final class Strikes {
 
     /** Before each beat. */
     void review(boolean leaseRuns, Roster roster, boolean admitted) {
-        compared = admitted; // Until then, the roster may still have those that died with it.
+        admittedAt = admitted && admittedAt == null ? context.now() : admittedAt;
+        // Until the wardens have looked again, the roster may still have those that died with it.
+        compared = admittedAt != null && context.elapsed(admittedAt, Timings.MARK_PERIOD);
         if (onProbation && roster.members().stream().noneMatch(member -> member.admitted() <= since)) {
             onProbation = false;
             count = FOR_PROBATION - 1;

@@ -86,7 +86,7 @@ final class Excesses {
                     && shiftedUntil.isBefore(now)) {
                 rounds = now.isBefore(shiftedUntil.orLater(lastedAt).plus(SETTLED_AFTER)) ? rounds + 1 : 1;
                 // Moves that have not settled the fleet by now are answering noise, and hide how large that gets.
-                passing = rounds > ROUNDS_FOR_A_SHIFT ? excess.sum : passing;
+                passing = rounds > ROUNDS_FOR_A_SHIFT ? OUTGROWS_BY * excess.sum : passing;
                 shiftedUntil = now.plus(SHIFT_LASTS);
             }
             // A box that is running out does not wait.
