@@ -1,13 +1,24 @@
 package lamplighter.protocol.kernel;
 
+import lamplighter.protocol.kernel.time.LocalTick;
+
+import lamplighter.protocol.kernel.time.Spans;
+
 import java.time.Duration;
 
-/** A task that runs once for all the requests that come within a short delay of the first. */
+/**
+ * A task that runs once for all the requests that come within a short delay of the first. A costly one rests for twice as long
+ * as it ran, so that the thread's other work is not held up at every step.
+ */
 public final class Debouncer {
-    private final Context context;
+    /** A run may have seemed long only because the process was paused. */
+ private static final Duration LONGEST_REST = Duration.ofMillis(100);
+
+ private final Context context;
     private final Duration delay;
     private final Runnable task;
     private boolean queued;
+ private LocalTick restsUntil = LocalTick.LONG_AGO;
 
     public Debouncer(Context context, Duration delay, Runnable task) {
         this.context = context;
@@ -18,9 +29,12 @@ public final class Debouncer {
     public void request() {
         if (!queued) {
             queued = true;
-            context.after(delay, () -> {
+            context.at(context.now().plus(delay).orLater(restsUntil),   () -> {
                 queued = false;
-                task.run();
+                LocalTick began = context.now();
+ task.run();
+ LocalTick ended = context.now();
+ restsUntil = ended.plus(Spans.min(LONGEST_REST, ended.since(began).multipliedBy(2)));
             });
         }
     }
