@@ -160,7 +160,9 @@ class DriverIT {
             await().atMost(PATIENCE).until(() -> objects.text("beats/a").contains("\"leaseMillis\":2000,"));
         }
 
-        Daemon.signal("STOP", List.of(guardOf(box), cluster.store().process().toHandle()));
+        // In this order, or a last beat would give the agent a longer lease than its guard has heard of.
+        Daemon.signal("STOP", List.of(cluster.store().process().toHandle()));
+        Daemon.signal("STOP", List.of(guardOf(box)));
 
         Probe.awaitGone(List.of(app));
         await().atMost(PATIENCE).until(() -> box.log().contains("the kernel killed them"));

@@ -1,10 +1,8 @@
 package lamplighter.protocol.kernel;
 
-import lamplighter.protocol.kernel.time.LocalTick;
-
-import lamplighter.protocol.kernel.time.Spans;
-
 import java.time.Duration;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Spans;
 
 /**
  * A task that runs once for all the requests that come within a short delay of the first. A costly one rests for twice as long
@@ -12,13 +10,13 @@ import java.time.Duration;
  */
 public final class Debouncer {
     /** A run may have seemed long only because the process was paused. */
- private static final Duration LONGEST_REST = Duration.ofMillis(100);
+    private static final Duration LONGEST_REST = Duration.ofMillis(100);
 
- private final Context context;
+    private final Context context;
     private final Duration delay;
     private final Runnable task;
     private boolean queued;
- private LocalTick restsUntil = LocalTick.LONG_AGO;
+    private LocalTick restsUntil = LocalTick.LONG_AGO;
 
     public Debouncer(Context context, Duration delay, Runnable task) {
         this.context = context;
@@ -29,12 +27,13 @@ public final class Debouncer {
     public void request() {
         if (!queued) {
             queued = true;
-            context.at(context.now().plus(delay).orLater(restsUntil),   () -> {
+            context.at(context.now().plus(delay).orLater(restsUntil), () -> {
                 queued = false;
                 LocalTick began = context.now();
- task.run();
- LocalTick ended = context.now();
- restsUntil = ended.plus(Spans.min(LONGEST_REST, ended.since(began).multipliedBy(2)));
+                task.run();
+                LocalTick ended = context.now();
+                restsUntil =
+                        ended.plus(Spans.min(LONGEST_REST, ended.since(began).multipliedBy(2)));
             });
         }
     }
