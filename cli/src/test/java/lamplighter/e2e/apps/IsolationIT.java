@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import lamplighter.e2e.Installed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,8 +124,9 @@ class IsolationIT {
         }
     }
 
-    @Test
-    void rootAgentRaisesItselfSoThatAppsRankWithTheMachinesOtherPrograms() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rootAgentRaisesItselfSoThatAppsRankWithTheMachinesOtherPrograms(boolean upgraded) throws IOException {
         assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "this kernel does not schedule by session");
         assumeTrue(Files.getAttribute(dir, "unix:uid").equals(0), "only root can raise a process");
         assumeTrue(niceOf(ProcessHandle.current().pid()) == 0, "an agent keeps a nice value that it was given");
@@ -132,7 +134,11 @@ class IsolationIT {
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", "shop.test");
             Daemon edge = cluster.edge("e");
-            cluster.boxUnder(List.of("setsid"), "a", probe.boxFlags());
+            Daemon box = cluster.boxUnder(List.of("setsid"), "a", probe.boxFlags());
+            if (upgraded) {
+                await().atMost(PATIENCE).until(() -> box.log().contains("joined as incarnation"));
+                Installed.upgrade(box);
+            }
             long app = edge.served("shop.test").path("pid").asLong();
             ProcessHandle guard =
                     ProcessHandle.of(app).flatMap(ProcessHandle::parent).orElseThrow();

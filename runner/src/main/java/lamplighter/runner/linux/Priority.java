@@ -1,5 +1,7 @@
 package lamplighter.runner.linux;
 
+import java.nio.file.Files;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -37,8 +39,17 @@ public final class Priority {
      * other program on the machine too, and on a busy one they starve. See journal/isolation.md.
      */
     public static int raiseAgent() {
-        boolean raised = nice() == 0 && trySetSession(-GAP) && trySetThreads(-GAP);
+        boolean raised = isRaised() || (nice() == 0 && trySetSession(-GAP) && trySetThreads(-GAP));
         return raised ? 0 : Math.min(LOWEST, Math.max(0, nice()) + GAP);
+    }
+
+    /** As an agent is from its start, if an upgrade started it. */
+    private static boolean isRaised() {
+        try {
+            return nice() == -GAP && Files.readString(SESSION).strip().endsWith(" nice " + -GAP);
+        } catch (IOException e) {
+            return e instanceof NoSuchFileException;
+        }
     }
 
     /** Whether a guard of this agent could be raised. It is tried on a thread that then ends. */
