@@ -141,6 +141,7 @@ public final class GuardLink implements AppGuard {
         ready.complete(null);
         scheduler.execute(() -> {
             watch(inherited);
+            tellOfMove(inherited); // The last agent may not have seen it end.
             noteFrozen();
             ping(0);
             renewIfIdle();
@@ -217,6 +218,10 @@ public final class GuardLink implements AppGuard {
         if (guard != null) {
             guard().send(moved);
         }
+    }
+
+    private synchronized void tellOfMove(GuardProcess told) {
+        Optional.ofNullable(moved).ifPresent(told::send);
     }
 
     /** Whether it has runs, and has frozen them. That is a moment before the lease ends. */
@@ -438,7 +443,7 @@ public final class GuardLink implements AppGuard {
                 guard = next;
                 next.send(new ToGuard.Lapse(lapsed));
                 next.send(requireNonNull(lease));
-                Optional.ofNullable(moved).ifPresent(next::send);
+                tellOfMove(next);
             }
             return true;
         } catch (IOException e) {

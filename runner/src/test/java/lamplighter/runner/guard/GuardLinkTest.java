@@ -1,0 +1,44 @@
+package lamplighter.runner.guard;
+
+import static lamplighter.runner.Eventually.eventually;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import lamplighter.node.ProtocolThread;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The guard is a script that records its orders. */
+class GuardLinkTest {
+    @Test
+    void inheritedGuardHearsOfAMoveThatOnlyTheNewAgentHasSeenEnd(@TempDir Path dir) throws Exception {
+        Path orders = Files.createFile(dir.resolve("orders"));
+        List<String> command = List.of("/bin/sh", "-c", "exec cat 3>&1 >>\"$0\"", orders.toString());
+        var move = new BucketMove(
+                "0123456789abcdef",
+                new BucketAddress("s3://new", null),
+                BucketMove.Stage.BEGUN,
+                new StoreTime(0),
+                0,
+                0);
+        try (var thread = new ProtocolThread("traffic")) {
+            GuardLink.Saved saved =
+                    new GuardLink(command, null, thread).startGuard().save(_ -> {});
+            try {
+                var next = new GuardLink(command, null, thread);
+                next.follow(move);
+                next.restore(saved, descriptor -> descriptor);
+
+                eventually(
+                        "the guard hears of the move",
+                        () -> Files.readString(orders).contains("s3://new"));
+            } finally {
+                ProcessHandle.of(saved.process().pid()).ifPresent(ProcessHandle::destroyForcibly);
+            }
+        }
+    }
+}
