@@ -57,7 +57,8 @@ class UpgradeFormatTest {
 
     /** A guard is set up only by the release that started it. */
     private static boolean isFrozenHere(Class<?> type) {
-        return type.getName().matches("lamplighter\\.(?!protocol\\.state\\.|runner\\.guard\\.ToGuard\\$Setup).*");
+        return type.getName().contains("RevisionClock$")
+                || type.getName().matches("lamplighter\\.(?!protocol\\.state\\.|runner\\.guard\\.ToGuard\\$Setup).*");
     }
 
     private static <T> Stream<T> all(T[] orNull) {

@@ -212,6 +212,7 @@ final class Incarnation {
                 id,
                 profile,
                 known.epoch(),
+                follower.revisionClock().save(),
                 new NameClaim.Vacancy(null, first.follows(), null, stated, first.since()),
                 composer.born,
                 beatWriter.save(),
@@ -225,6 +226,7 @@ final class Incarnation {
     /** In place of {@link #start}. */
     void restore(SavedBox saved, Member member) {
         composer.born = saved.born();
+        follower.revisionClock().restore(saved.revisions());
         beatWriter.restore(saved.beats());
         vouching.countFrom(saved.terms());
         lease.restore(saved.lease());

@@ -9,6 +9,7 @@ import lamplighter.protocol.agent.slots.Holding;
 import lamplighter.protocol.agent.slots.SeenBinding;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.roster.RevisionClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public record SavedBox(
         String incarnation,
         Profile profile,
         long epoch,
+        RevisionClock.Saved revisions,
         NameClaim.Vacancy vacancy,
         LocalTick born,
         BeatWriter.Saved beats,

@@ -22,7 +22,7 @@ public final class RevisionClock {
     public record Offset(long revision, long afterMillis) {}
 
     /** @param current when the last read that showed it began */
-    private record SeenRevision(long revision, LocalTick seen, StoreTime storeTime, LocalTick current) {
+    public record SeenRevision(long revision, LocalTick seen, StoreTime storeTime, LocalTick current) {
         Offset to(LocalTick event) {
             return new Offset(revision, event.since(current).toMillis() + 1);
         }
@@ -36,7 +36,7 @@ public final class RevisionClock {
     }
 
     /** The store's clock at some moment between two readings of ours. */
-    private record ClockReading(LocalTick began, LocalTick ended, StoreTime storeTime) {
+    public record ClockReading(LocalTick began, LocalTick ended, StoreTime storeTime) {
         boolean showsAJumpSince(ClockReading earlier) {
             Duration theirs = storeTime.since(earlier.storeTime);
             Duration most = Timings.atMost(ended.since(earlier.began)).plus(StoreTime.WOBBLE);
@@ -44,6 +44,13 @@ public final class RevisionClock {
             return theirs.compareTo(most) > 0 || theirs.compareTo(least) < 0;
         }
     }
+
+    /** As an agent passes it to its successor, which has the same clock. */
+    public record Saved(
+            long floor,
+            List<SeenRevision> revisions,
+            boolean newestCameLate,
+            @Nullable ClockReading lastReading) {}
 
     /** Every running box has polled since a revision of this age was replaced, even across a change of wardens. */
     private static final Duration SEEN_BY_ALL = Duration.ofSeconds(30);
@@ -58,6 +65,20 @@ public final class RevisionClock {
     private boolean newestCameLate;
 
     private @Nullable ClockReading lastReading;
+
+    public Saved save() {
+        return new Saved(floor, List.copyOf(revisions), newestCameLate, lastReading);
+    }
+
+    /** In place of the few that a new agent has seen, which would date no beat sent before the next revision. */
+    public void restore(Saved saved) {
+        if (saved.floor() == floor) {
+            revisions.clear();
+            revisions.addAll(saved.revisions());
+            newestCameLate = saved.newestCameLate();
+            lastReading = saved.lastReading();
+        }
+    }
 
     void read(RosterHead head, LocalTick began, LocalTick now, StoreTime storeNow) {
         if (head.floor() != floor) { // Before a recover, a revision's number may have been issued twice.

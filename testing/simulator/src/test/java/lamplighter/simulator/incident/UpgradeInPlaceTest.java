@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,27 @@ class UpgradeInPlaceTest extends Incident {
 
         isServedFor(90);
         assertThat(owner().agent().upgrades()).isZero();
+    }
+
+    /** No revision is written between the upgrade and the outage, so only the old agents' memory dates the last beat. */
+    @Test
+    void aDeathJustAfterAnUpgradeIsDatedAcrossAnOutage() {
+        open(6, 0, 1, lease(20));
+        runFor(60);
+        BoxMachine dead = owner();
+        fleet.boxes().forEach(box -> {
+            box.uplink().delayRequests("put roster", FOR_GOOD, seconds(20));
+            box.uplink().delayRequests("list ", FOR_GOOD, seconds(20));
+            box.agent().upgrade();
+        });
+        runUntil(() -> fleet.boxes().stream().allMatch(box -> box.agent().upgrades() == 1));
+        runUntilItHasBeaten(dead);
+        IncarnationHistory life = lifeOf(dead);
+        dead.powerOff();
+        fleet.boxes().forEach(box -> box.uplink().cut(seconds(40)));
+        runFor(40);
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
     }
 
     private void cutTheBucket() {
