@@ -68,9 +68,12 @@ final class BindingAccess {
         return stuck;
     }
 
-    /** Whether it has passed a test since a box became stuck, and goes on passing them. */
+    /**
+     * Whether it has passed a test since a box became stuck, and goes on passing them. While most of its beats fail, a pass is luck,
+     * and the stuck box is probably no worse off.
+     */
     boolean isProven() {
-        return proven && tries <= 2;
+        return proven && tries <= 2 && !context.bucketHealth().writes().mostlyFails();
     }
 
     void rosterChanged() {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.simulator.fleet.Answer;
@@ -127,6 +129,22 @@ class ReleaseThroughTheBeatTest extends Incident {
         assertThat(history.roster().members()).allMatch(Member::isStuck);
         assertThat(slotsServed()).isEqualTo(SLOTS);
         assertThat(count(Event.DISOWNED)).isZero();
+    }
+
+    @Test
+    void whenMostOfEveryBoxsWritesFailNoneOffersItselfAsBetter() {
+        open(12, 1, SLOTS, lease(20));
+        fleet.store().refuse(Access.WRITE, Failure.Kind.UNAVAILABLE, 0.9, FOR_GOOD);
+        boolean anyWasStuck = false;
+        for (int second = 0; second < 120; second++) {
+            var _ = send(SimulatedFleet.hostname(second % SLOTS), true);
+            runFor(1);
+            anyWasStuck |= history.roster().members().stream().anyMatch(Member::isStuck);
+            assertThat(fleet.boxes())
+                    .noneMatch(box -> lifeOf(box).lastBeat().load().provesAccess());
+        }
+
+        assertThat(anyWasStuck).isTrue();
     }
 
     @Test
