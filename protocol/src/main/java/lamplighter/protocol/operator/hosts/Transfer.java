@@ -58,7 +58,7 @@ public record Transfer(int from, int to, int apps, int share) {
         return plan;
     }
 
-    /** Begins the moves. Empty if the slots have changed so that none is wanted. */
+    /** Begins the moves. Empty if another edge has ended the split, or the slots have changed so that none is wanted. */
     Optional<Settlement.Work> begin(CatalogDraft draft) {
         Dealer dealer = draft.dealer();
         draft.need(List.of(Range.ofSlot(from)));
@@ -67,7 +67,10 @@ public record Transfer(int from, int to, int apps, int share) {
                 .filter(row -> row instanceof AppRow app && app.slot() == from && app.status() != AppRow.Status.MOVED)
                 .count();
         long count = Math.min(apps, Math.min(share - dealer.appsIn(to), dealer.appsIn(from) - leaving - share));
-        if (count <= 0 || !dealer.suits(from, SlotClass.PLAIN) || !dealer.suits(to, SlotClass.PLAIN)) {
+        if (count <= 0
+                || !draft.stored().head().splitting()
+                || !dealer.suits(from, SlotClass.PLAIN)
+                || !dealer.suits(to, SlotClass.PLAIN)) {
             return Optional.empty();
         }
         List<AppRow> candidates = draft.stored()
