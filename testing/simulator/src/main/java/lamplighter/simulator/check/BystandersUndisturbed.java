@@ -210,9 +210,19 @@ final class BystandersUndisturbed extends Checker {
         }
         boolean isForAnother = waitingIn(tenure).stream()
                 .anyMatch(order -> order instanceof Order.HandOver(AppId id) && id != null && !id.equals(app.id()));
-        return !tenure.isOpen()
+        return !isOpen(agent, tenure)
                 && !isForAnother
                 && (mayLeave.contains(new Held(tenure.slot(), tenure.generation())) || !isSettledWith(agent, tenure));
+    }
+
+    /** A request that was carried through an upgrade has the retired agent's copy of the tenure, which never closes. */
+    private static boolean isOpen(Agent agent, Tenure tenure) {
+        return tenure.isOpen()
+                && (agent.upgrades() == 0
+                        || agent.box().gate().tenures().stream()
+                                .anyMatch(acting -> acting.slot() == tenure.slot()
+                                        && acting.generation() == tenure.generation()
+                                        && acting.isOpen()));
     }
 
     /** Whether the box is well, and it and the bucket agree that it is to keep the slot. */
