@@ -197,7 +197,7 @@ public final class CatalogFollower {
         if (known != null) {
             if (wentBack && !rebuilt) {
                 return completedFuture(false);
-            } else if (head.version() == known.head().version()) {
+            } else if (head.version() == known.head().version() && head.writes().equals(known.head().writes())) {
                 return completedFuture(damage != null && publish(known));
             }
         }
