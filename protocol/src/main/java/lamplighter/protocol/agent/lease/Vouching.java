@@ -92,6 +92,9 @@ public final class Vouching {
     /** The terms of every beat since the last that the lease ran on. Empty if one of them does not ride out. */
     private final Set<OpenTerm> ridden = new LinkedHashSet<>();
 
+/** When that last beat was sent. A later one may have been made again after a seal, and so restarts no ride. */
+private LocalTick riddenSince = LocalTick.LONG_AGO;
+
     public Vouching(Context context, ShortLease shortLease, Host host) {
         this.context = context;
         this.shortLease = shortLease;
@@ -178,6 +181,7 @@ public final class Vouching {
      * term must still be obeyed: the box may have been sealed under it, and its beat collected and then made again.
      */
     public void leaseRuns() {
+riddenSince = acknowledgedAt;
         ridden.clear();
         if (ridesOut(acknowledgedRide) && (!beating || ridesOut(unsettledRide))) {
             present(acknowledgedRide, unsettledRide).forEach(ridden::add);
@@ -194,7 +198,7 @@ public final class Vouching {
     /** Until when the box may serve though its beat's lease is over. */
     public LocalTick ridesUntil() {
         return withinHorizon(ridden.stream()
-                .map(term -> term.ridesUntil().orEarlier(acknowledgedAt.plus(Timings.surely(term.id.ride()))))
+                .map(term -> term.ridesUntil().orEarlier(riddenSince.plus(Timings.surely(term.id.ride()))))
                 .reduce(LocalTick::orEarlier)
                 .orElse(LocalTick.LONG_AGO));
     }
