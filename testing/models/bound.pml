@@ -17,7 +17,7 @@
 typedef Roster {
     byte setting = 1;
     byte riders;                 /* the longest that was announced, or set before */
-    byte age                     /* of its last write */
+    byte age                     /* of a warden's last mark */
 }
 
 Roster roster, copy;
@@ -91,10 +91,16 @@ init {
         if
         :: d_step { printf("a ride of %d is announced\n", n); announced = n; announcedAgo = 0; roster.riders = max(roster.riders, n) }
         :: d_step { MAY_SET(n) -> printf("it is set to %d\n", n); roster.riders = max(roster.riders, roster.setting); roster.setting = n }
-        :: printf("a warden writes the mark\n")
+        :: d_step { printf("a warden writes the mark\n"); roster.age = 0 }
         fi;
-        roster.age = 0; n = 0
+        n = 0
     }
+#ifdef WITHOUT_DOUBT_OF_AN_AMENDED_COPY
+    :: d_step { !barred -> printf("an operator amends the roster\n"); roster.age = 0 }
+#endif
+#ifdef WITHOUT_MEMBERSHIP_BEFORE_A_NEW_RIDE
+    :: d_step { sending && barred -> printf("the beat is collected, and the box makes it again\n"); landed = true }
+#endif
 
     :: d_step { !restored && !barred -> printf("the bucket is copied\n"); assign(copy, roster) }
     :: d_step { !barred -> printf("the beat is lost, or goes back\n"); lost = true; storedRide = 0 }

@@ -72,20 +72,16 @@ final class RiderCheck {
             replacement.flatMap(Replacement::noRidersAt).ifPresent(evidence::add);
             if (halted != null) {
                 Optional.ofNullable(halted.progress()).ifPresent(mark -> evidence.add(mark.at()));
-                // Anybody may halt an old roster. A recovery that got as far as writing had passed this check.
+                // Any command may amend an old roster. A recovery that got as far as writing had passed this check.
                 halted.steps().stream()
-                        .filter(step -> step.change().halt() == null || Halt.isClaim(step))
+                        .filter(step -> step.change().floor() != null || Halt.isClaim(step))
                         .forEach(step -> evidence.add(step.at()));
             }
-            if (evidence.stream().anyMatch(this::isRecent)) {
-                return;
-            }
+            
             Testimony testimony = Testimony.in(found.orElse(null));
             if (isRecent(new StoreTime(testimony.knownAt()))) {
                 allowFor(Duration.ofMillis(testimony.rideMillis()), "ride-out is on, or has been");
-            } else {
-                allowFor(
-                        Settings.LONGEST_RIDE,
+            } else if (evidence.stream().noneMatch(this::isRecent)) { allowFor( Settings.LONGEST_RIDE,
                         (halted == null ? "the bucket has lost its settings" : "the bucket may be an old copy")
                                 + ", and no running box vouches that ride-out is off");
             }

@@ -320,7 +320,17 @@ class RecoveryTest {
     }
 
     @Test
-    void soDoesOneFromJustBeforeRideOutWasTurnedOn() {
+void soDoesOneThatACommandHasJustAmended() {
+Runnable restore = world.backUp();
+turnRideOutOn();
+List.of("a", "b").forEach(cluster::powerOff);
+restore.run();
+world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
+
+assertThatThrownBy(cluster::recover).hasMessageContainingAll("old copy", "--none-cut-off");
+}
+
+@Test void soDoesOneFromJustBeforeRideOutWasTurnedOn() {
         world.await(RideNotice.give(cluster.context, Settings.LONGEST_RIDE, Progress.NONE));
         List.of("a", "b").forEach(cluster::powerOff);
 
