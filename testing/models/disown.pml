@@ -184,7 +184,7 @@ active proctype Heir() {
 #define BY_THE_BOX true
 #endif
 #ifndef WITHOUT_NAMING_THE_DISOWNED_GENERATION
-#define IS_DISOWNED (BY_THE_BOX && knownDisowned == readGeneration)
+#define IS_DISOWNED (BY_THE_BOX && knownDisowned >= readGeneration)
 #else
 #define IS_DISOWNED (BY_THE_BOX && knownDisowned > 0)
 #endif

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a box says in its beat because it cannot say it in the bindings. Wardens copy it into the roster.
  *
  * @param stuck whether its calls for bindings fail while its beats land
- * @param disowned slots, each with a generation at which the box runs nothing and never will. That is final, so a copy stays true
+ * @param disowned slots, each with a generation up to which the box runs nothing and never will. That is final, so a copy stays true
  *     however old it is.
  */
 public record WriteTrouble(boolean stuck, SortedMap<Integer, Long> disowned) {
@@ -26,6 +26,6 @@ public record WriteTrouble(boolean stuck, SortedMap<Integer, Long> disowned) {
     }
 
     public boolean disowns(int slot, long generation) {
-        return disowned.getOrDefault(slot, -1L) == generation;
+        return disowned.getOrDefault(slot, -1L) >= generation;
     }
 }

@@ -1,5 +1,11 @@
 package lamplighter.simulator.check;
 
+import java.util.TreeMap;
+
+import java.util.SortedMap;
+
+import java.util.Collections;
+
 import java.util.HashMap;
 import java.util.Map;
 import lamplighter.protocol.state.beat.Beat;
@@ -13,7 +19,7 @@ import lamplighter.simulator.kernel.Timeline;
 public final class IncarnationHistory {
     private final Agent agent;
     private final long bornAt;
-    private final Map<Map.Entry<Integer, Long>, Long> disownedAt = new HashMap<>();
+    private final Map<Integer, SortedMap<Long, Long>> disownedAt = new HashMap<>();
     private Beat lastBeat;
     private long lastBeatAt;
     private long statedUntil;
@@ -76,7 +82,7 @@ public final class IncarnationHistory {
 
     /** When a stored beat first gave that tenure up, or the end of time. */
     long disownedAt(Binding binding) {
-        return disownedAt.getOrDefault(Map.entry(binding.slot(), binding.generation()), Long.MAX_VALUE);
+        return disownedAt.getOrDefault(binding.slot(), Collections.emptySortedMap()).tailMap(binding.generation()).values().stream().reduce(Long.MAX_VALUE, Math::min);
     }
 
     boolean hasDisownedAny() {
@@ -106,7 +112,7 @@ public final class IncarnationHistory {
         lastBeatAt = now;
         WriteTrouble trouble = beat.load().trouble();
         if (trouble != null) {
-            trouble.disowned().forEach((slot, generation) -> disownedAt.putIfAbsent(Map.entry(slot, generation), now));
+            trouble.disowned().forEach((slot, generation) -> disownedAt.computeIfAbsent(slot, _ -> new TreeMap<>()).putIfAbsent(generation, now));
         }
         statedUntil = Math.max(statedUntil, now + shortestLease());
     }
