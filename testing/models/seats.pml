@@ -39,25 +39,27 @@ byte savedLineup[NAMES];
 /* The warden: the lineup that came with each withdrawal */
 byte told[NAMES] = NOT_TOLD;
 
-hidden byte i, j, s, count, newest;
+hidden byte i, kept, s, count, newest;
 
-inline judge(a, b) {
-    newest = (told[a] > told[b] -> told[a] : told[b]);
+#define hasTold(w) (told[w] != NOT_TOLD)
+
+/* Withdrawals.counted, on those withdrawals that the warden has not forgotten: any set of them, as bits */
+#define isKept(w) (hasTold(w) && (kept >> (w)) & 1)
+
+inline judge() {
+    newest = 0;
     count = 0;
+#ifndef WITHOUT_THE_NEWEST_LINEUP
+    for (i : 0 .. NAMES - 1) { newest = (isKept(i) && told[i] > newest -> told[i] : newest) }
+#endif
     for (s : 0 .. SEATS - 1) {
-        if
-        :: seat(newest, s) == a || seat(newest, s) == b ->
+        i = seat(newest, s);
 #ifndef WITHOUT_A_WITNESS_THAT_KNOWS_ITS_SEAT
-            count = count + (told[seat(newest, s)] >= seated(newest, s))
+        count = count + (isKept(i) && (told[i] >= newest || seated(newest, s) < newest || isKept(seat(newest - 1, s))))
 #else
-            count++
+        count = count + isKept(i)
 #endif
-        :: else
-        fi
     }
-#ifdef WITHOUT_THE_NEWEST_LINEUP
-    count = 2;
-#endif
     assert(count < 2)
 }
 
@@ -127,9 +129,7 @@ init {
     :: d_step { tick(); skip }
     :: d_step {
         riding;
-        for (i : 0 .. NAMES - 2) {
-            for (j : i + 1 .. NAMES - 1) { if :: told[i] != NOT_TOLD && told[j] != NOT_TOLD -> judge(i, j) :: else fi }
-        }
+        for (kept : 1 .. (1 << NAMES) - 1) { judge() }
         skip
     }
     :: atomic {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.witness;
 
+import java.util.Set;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -162,15 +164,15 @@ public final class Withdrawals {
                 revokedAt);
     }
 
-    /** The withdrawals of those that have a seat in the newest lineup that any tells of, and knew it. */
+    /** The withdrawals that each empty a seat, both in the newest lineup that any tells of and in the one before. */
     private List<Entry> counted(String incarnation, WitnessTerm term) {
         List<Entry> all = from(incarnation, term.number());
+Set<String> withdrawn = all.stream().map(Entry::edge).collect(Collectors.toSet());
         return all.stream()
                 .map(entry -> entry.lineup(term))
                 .max(Comparator.comparingInt(Lineup::version))
                 .map(newest -> all.stream()
-                        .filter(entry -> newest.hasSeated(
-                                entry.edge(), entry.lineup(term).version()))
+                        .filter(entry -> newest.losesSeatWith(entry.edge(), entry.lineup(term).version(), withdrawn))
                         .toList())
                 .orElse(all);
     }

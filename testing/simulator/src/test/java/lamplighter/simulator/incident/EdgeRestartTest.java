@@ -1,5 +1,7 @@
 package lamplighter.simulator.incident;
 
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
@@ -95,7 +97,22 @@ class EdgeRestartTest extends Incident {
     }
 
     @Test
-    void statusSaysWhenTheEdgesAreTooFewOrBadlyPlaced() {
+void aBoxThatGaveASeatToAnEdgeThatNeverHeardOfItNeedsNoOperator() {
+BoxMachine box = openRiding(4);
+EdgeMachine beside = fleet.edges().get(1);
+box.uplink().cut(FOR_GOOD);
+beside.uplink().cut(FOR_GOOD);
+List.of(0, 3).forEach(ofOnePool -> fleet.edges().get(ofOnePool).cutPathTo(box, FOR_GOOD));
+runFor(1);
+box.powerOff();
+beside.powerOff();
+runFor(45);
+
+assertThat(history.roster().unconfirmed()).isEmpty();
+assertThat(get()).isInstanceOf(Answer.Served.class);
+}
+
+@Test void statusSaysWhenTheEdgesAreTooFewOrBadlyPlaced() {
         openRiding(4);
         assertThat(status().edgeAdvice()).isEmpty();
 
