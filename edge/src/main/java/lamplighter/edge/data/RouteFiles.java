@@ -1,14 +1,11 @@
 package lamplighter.edge.data;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import com.google.common.primitives.Bytes;
-
-import com.google.common.hash.Hashing;
-
 import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +49,7 @@ final class RouteFiles implements AutoCloseable {
     }
 
     private static final Duration REST = Duration.ofMillis(250);
-private static final int CHECKSUM_BYTES = checksummed(new byte[0]).length;
+    private static final int CHECKSUM_BYTES = checksummed(new byte[0]).length;
 
     private final Path folder;
     private final Path rosterFile;
@@ -143,7 +140,8 @@ private static final int CHECKSUM_BYTES = checksummed(new byte[0]).length;
             }
         }
         if (before == null || before.head().epoch() != routes.head().epoch()) {
-            DurableFiles.replace(rosterFile, checksummed(Json.encode(new StoredRoster(routes.head(), routes.roster()))));
+            DurableFiles.replace(
+                    rosterFile, checksummed(Json.encode(new StoredRoster(routes.head(), routes.roster()))));
         }
     }
 
@@ -159,12 +157,15 @@ private static final int CHECKSUM_BYTES = checksummed(new byte[0]).length;
 
     private static <T> T read(Path file, Class<T> type) throws IOException {
         byte[] content = Files.readAllBytes(file);
-byte[] body = Arrays.copyOf(content, Math.max(0, content.length - CHECKSUM_BYTES));
-return Optional.of(body).filter(_ -> Arrays.equals(content, checksummed(body))).flatMap(sound -> Json.decode(sound, type)).orElseThrow(() -> new IOException(file + " is corrupt"));
-}
+        byte[] body = Arrays.copyOf(content, Math.max(0, content.length - CHECKSUM_BYTES));
+        return Optional.of(body)
+                .filter(_ -> Arrays.equals(content, checksummed(body)))
+                .flatMap(sound -> Json.decode(sound, type))
+                .orElseThrow(() -> new IOException(file + " is corrupt"));
+    }
 
-/** A box takes an edge's word for an app's slot, so one wrong bit could start a second copy. */
-private static byte[] checksummed(byte[] body) {
-return Bytes.concat(body, ("\n\"" + Hashing.sha256().hashBytes(body) + "\"\n").getBytes(US_ASCII));
-}
+    /** A box takes an edge's word for an app's slot, so one wrong bit could start a second copy. */
+    private static byte[] checksummed(byte[] body) {
+        return Bytes.concat(body, ("\n\"" + Hashing.sha256().hashBytes(body) + "\"\n").getBytes(US_ASCII));
+    }
 }

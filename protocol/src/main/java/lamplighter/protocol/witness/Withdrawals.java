@@ -1,7 +1,5 @@
 package lamplighter.protocol.witness;
 
-import java.util.Set;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -167,12 +166,13 @@ public final class Withdrawals {
     /** The withdrawals that each empty a seat, both in the newest lineup that any tells of and in the one before. */
     private List<Entry> counted(String incarnation, WitnessTerm term) {
         List<Entry> all = from(incarnation, term.number());
-Set<String> withdrawn = all.stream().map(Entry::edge).collect(Collectors.toSet());
+        Set<String> withdrawn = all.stream().map(Entry::edge).collect(Collectors.toSet());
         return all.stream()
                 .map(entry -> entry.lineup(term))
                 .max(Comparator.comparingInt(Lineup::version))
                 .map(newest -> all.stream()
-                        .filter(entry -> newest.losesSeatWith(entry.edge(), entry.lineup(term).version(), withdrawn))
+                        .filter(entry -> newest.losesSeatWith(
+                                entry.edge(), entry.lineup(term).version(), withdrawn))
                         .toList())
                 .orElse(all);
     }

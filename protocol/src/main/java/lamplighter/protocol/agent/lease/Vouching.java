@@ -92,8 +92,8 @@ public final class Vouching {
     /** The terms of every beat since the last that the lease ran on. Empty if one of them does not ride out. */
     private final Set<OpenTerm> ridden = new LinkedHashSet<>();
 
-/** When that last beat was sent. A later one may have been made again after a seal, and so restarts no ride. */
-private LocalTick riddenSince = LocalTick.LONG_AGO;
+    /** When that last beat was sent. A later one may have been made again after a seal, and so restarts no ride. */
+    private LocalTick riddenSince = LocalTick.LONG_AGO;
 
     public Vouching(Context context, ShortLease shortLease, Host host) {
         this.context = context;
@@ -181,7 +181,7 @@ private LocalTick riddenSince = LocalTick.LONG_AGO;
      * term must still be obeyed: the box may have been sealed under it, and its beat collected and then made again.
      */
     public void leaseRuns() {
-riddenSince = acknowledgedAt;
+        riddenSince = acknowledgedAt;
         ridden.clear();
         if (ridesOut(acknowledgedRide) && (!beating || ridesOut(unsettledRide))) {
             present(acknowledgedRide, unsettledRide).forEach(ridden::add);

@@ -77,11 +77,13 @@ final class RiderCheck {
                         .filter(step -> step.change().floor() != null || Halt.isClaim(step))
                         .forEach(step -> evidence.add(step.at()));
             }
-            
+
             Testimony testimony = Testimony.in(found.orElse(null));
             if (isRecent(new StoreTime(testimony.knownAt()))) {
                 allowFor(Duration.ofMillis(testimony.rideMillis()), "ride-out is on, or has been");
-            } else if (evidence.stream().noneMatch(this::isRecent)) { allowFor( Settings.LONGEST_RIDE,
+            } else if (evidence.stream().noneMatch(this::isRecent)) {
+                allowFor(
+                        Settings.LONGEST_RIDE,
                         (halted == null ? "the bucket has lost its settings" : "the bucket may be an old copy")
                                 + ", and no running box vouches that ride-out is off");
             }

@@ -197,7 +197,8 @@ public final class CatalogFollower {
         if (known != null) {
             if (wentBack && !rebuilt) {
                 return completedFuture(false);
-            } else if (head.version() == known.head().version() && head.writes().equals(known.head().writes())) {
+            } else if (head.version() == known.head().version()
+                    && head.writes().equals(known.head().writes())) {
                 return completedFuture(damage != null && publish(known));
             }
         }

@@ -1,10 +1,8 @@
 package lamplighter.protocol.state.cluster;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Set;
-
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who holds the seats of a {@link WitnessTerm}. In an outage no beat can name other witnesses, so a box gives a lost one's seat
@@ -35,8 +33,11 @@ public record Lineup(List<Seat> seats, @Nullable String unseated) {
 
     public Lineup replacing(String lost, String newcomer) {
         var taken = new Seat(newcomer, version() + 1);
-        return new Lineup(seats.stream()
-                .map(seat -> seat.edge.equals(lost) ? taken : seat).toList(), lost);
+        return new Lineup(
+                seats.stream()
+                        .map(seat -> seat.edge.equals(lost) ? taken : seat)
+                        .toList(),
+                lost);
     }
 
     /**
@@ -45,8 +46,8 @@ public record Lineup(List<Seat> seats, @Nullable String unseated) {
      *
      * @param known the version that the edge told of
      */
-public boolean losesSeatWith(String edge, int known, Set<String> withdrawn) {
-boolean isSettled = known == version() || (unseated != null && withdrawn.contains(unseated));
-return seats.stream().anyMatch(seat -> seat.edge.equals(edge) && (isSettled || seat.since < version()));
-}
+    public boolean losesSeatWith(String edge, int known, Set<String> withdrawn) {
+        boolean isSettled = known == version() || (unseated != null && withdrawn.contains(unseated));
+        return seats.stream().anyMatch(seat -> seat.edge.equals(edge) && (isSettled || seat.since < version()));
+    }
 }

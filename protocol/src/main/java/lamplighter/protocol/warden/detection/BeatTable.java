@@ -40,6 +40,7 @@ public final class BeatTable {
     private final Map<String, ObservedBeat> beats = new LinkedHashMap<>();
     private final Map<String, Member> members = new HashMap<>();
 
+    private final Comebacks comebacks = new Comebacks();
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
@@ -47,9 +48,6 @@ public final class BeatTable {
     private int onTime;
 
     private boolean wantsWrites;
-
-    /** When a box was last seen to beat again after its lease was over. */
-    private LocalTick comebackAt = LocalTick.LONG_AGO;
 
     public BeatTable(Context context, RosterFollower follower) {
         this.context = context;
@@ -218,11 +216,13 @@ public final class BeatTable {
     }
 
     /**
-     * The same since any box last came back after its lease. A store that starts cold answers a warden's open connections long
+     * The same since a box last came back that had fallen silent with it. A store that starts cold answers a warden's open connections long
      * before it has accepted everyone's new ones.
      */
     Duration lull(ObservedBeat observed) {
-        return context.bucketHealth().writes().between(comebackAt, observed.seenAt);
+        LocalTick now = context.now();
+        LocalTick lapsed = observed.age == null ? now : observed.seemsSince(now).plus(leaseOf(observed));
+        return context.bucketHealth().writes().between(comebacks.lastOfThoseSilentBy(lapsed), observed.seenAt);
     }
 
     /** Whether a beat is late, so that this node must keep writing for its working time to run. */
@@ -256,7 +256,7 @@ public final class BeatTable {
                 && !before.tag().equals(tag)
                 && signal == observed.signal
                 && observed.seemsSince(now).plus(leaseOf(observed)).isBefore(observed.seenAt)) {
-            comebackAt = now;
+            comebacks.add(observed.seemsSince(now), now);
         }
         observed.saw(tag, stamped, storeNow, signal, now);
         observed.sawNews(Beat.newsOfSize(size));

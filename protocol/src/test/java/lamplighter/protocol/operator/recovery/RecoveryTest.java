@@ -320,17 +320,18 @@ class RecoveryTest {
     }
 
     @Test
-void soDoesOneThatACommandHasJustAmended() {
-Runnable restore = world.backUp();
-turnRideOutOn();
-List.of("a", "b").forEach(cluster::powerOff);
-restore.run();
-world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
+    void soDoesOneThatACommandHasJustAmended() {
+        Runnable restore = world.backUp();
+        turnRideOutOn();
+        List.of("a", "b").forEach(cluster::powerOff);
+        restore.run();
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withBudget(900)));
 
-assertThatThrownBy(cluster::recover).hasMessageContainingAll("old copy", "--none-cut-off");
-}
+        assertThatThrownBy(cluster::recover).hasMessageContainingAll("old copy", "--none-cut-off");
+    }
 
-@Test void soDoesOneFromJustBeforeRideOutWasTurnedOn() {
+    @Test
+    void soDoesOneFromJustBeforeRideOutWasTurnedOn() {
         world.await(RideNotice.give(cluster.context, Settings.LONGEST_RIDE, Progress.NONE));
         List.of("a", "b").forEach(cluster::powerOff);
 

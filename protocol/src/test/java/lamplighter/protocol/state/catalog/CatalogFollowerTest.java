@@ -32,24 +32,25 @@ class CatalogFollowerTest {
     }
 
     @Test
-void aSavedViewGivesWayToAnotherOfTheSameVersion() {
-Runnable restore = world.backUp();
-cluster.add("lost.example", null);
-Catalog saved = follow().view();
-restore.run();
-world.await(new HostChanges(world.context("other")).add(TestCluster.numbered("a", 1), false, Progress.NONE));
-var follower = new CatalogFollower(world.context("restarted"), () -> {});
+    void aSavedViewGivesWayToAnotherOfTheSameVersion() {
+        Runnable restore = world.backUp();
+        cluster.add("lost.example", null);
+        Catalog saved = follow().view();
+        restore.run();
+        world.await(new HostChanges(world.context("other")).add(TestCluster.numbered("a", 1), false, Progress.NONE));
+        var follower = new CatalogFollower(world.context("restarted"), () -> {});
 
-follower.resume(saved);
-follower.start();
-world.runFor(A_POLL);
+        follower.resume(saved);
+        follower.start();
+        world.runFor(A_POLL);
 
-assertThat(follower.version()).isEqualTo(saved.head().version());
-assertThat(follower.lookup("lost.example")).isNull();
-assertThat(follower.lookup("a0.example")).isNotNull();
-}
+        assertThat(follower.version()).isEqualTo(saved.head().version());
+        assertThat(follower.lookup("lost.example")).isNull();
+        assertThat(follower.lookup("a0.example")).isNotNull();
+    }
 
-@Test void smallChangesCostNoPage() {
+    @Test
+    void smallChangesCostNoPage() {
         cluster.add(TestCluster.numbered("a", 2000));
         CatalogFollower follower = follow();
         world.takeCalls();

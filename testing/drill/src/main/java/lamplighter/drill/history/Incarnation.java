@@ -40,7 +40,11 @@ public final class Incarnation {
 
     /** When its beat first gave up that slot at that generation. */
     long disownedAt(int slot, long generation) {
-        return disownedAt.entrySet().stream().filter(said -> said.getKey().getKey() == slot && said.getKey().getValue() >= generation).mapToLong(Map.Entry::getValue).min().orElse(Time.NEVER);
+        return disownedAt.entrySet().stream()
+                .filter(said -> said.getKey().getKey() == slot && said.getKey().getValue() >= generation)
+                .mapToLong(Map.Entry::getValue)
+                .min()
+                .orElse(Time.NEVER);
     }
 
     void leftRoster(long at) {

@@ -1,13 +1,10 @@
 package lamplighter.simulator.check;
 
-import java.util.TreeMap;
-
-import java.util.SortedMap;
-
 import java.util.Collections;
-
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.WitnessTerm;
@@ -82,7 +79,12 @@ public final class IncarnationHistory {
 
     /** When a stored beat first gave that tenure up, or the end of time. */
     long disownedAt(Binding binding) {
-        return disownedAt.getOrDefault(binding.slot(), Collections.emptySortedMap()).tailMap(binding.generation()).values().stream().reduce(Long.MAX_VALUE, Math::min);
+        return disownedAt
+                .getOrDefault(binding.slot(), Collections.emptySortedMap())
+                .tailMap(binding.generation())
+                .values()
+                .stream()
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     boolean hasDisownedAny() {
@@ -112,7 +114,10 @@ public final class IncarnationHistory {
         lastBeatAt = now;
         WriteTrouble trouble = beat.load().trouble();
         if (trouble != null) {
-            trouble.disowned().forEach((slot, generation) -> disownedAt.computeIfAbsent(slot, _ -> new TreeMap<>()).putIfAbsent(generation, now));
+            trouble.disowned()
+                    .forEach((slot, generation) -> disownedAt
+                            .computeIfAbsent(slot, _ -> new TreeMap<>())
+                            .putIfAbsent(generation, now));
         }
         statedUntil = Math.max(statedUntil, now + shortestLease());
     }

@@ -1,10 +1,9 @@
 package lamplighter.simulator.incident;
 
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.binding.SavedState;
@@ -97,22 +96,23 @@ class EdgeRestartTest extends Incident {
     }
 
     @Test
-void aBoxThatGaveASeatToAnEdgeThatNeverHeardOfItNeedsNoOperator() {
-BoxMachine box = openRiding(4);
-EdgeMachine beside = fleet.edges().get(1);
-box.uplink().cut(FOR_GOOD);
-beside.uplink().cut(FOR_GOOD);
-List.of(0, 3).forEach(ofOnePool -> fleet.edges().get(ofOnePool).cutPathTo(box, FOR_GOOD));
-runFor(1);
-box.powerOff();
-beside.powerOff();
-runFor(45);
+    void aBoxThatGaveASeatToAnEdgeThatNeverHeardOfItNeedsNoOperator() {
+        BoxMachine box = openRiding(4);
+        EdgeMachine beside = fleet.edges().get(1);
+        box.uplink().cut(FOR_GOOD);
+        beside.uplink().cut(FOR_GOOD);
+        List.of(0, 3).forEach(ofOnePool -> fleet.edges().get(ofOnePool).cutPathTo(box, FOR_GOOD));
+        runFor(1);
+        box.powerOff();
+        beside.powerOff();
+        runFor(45);
 
-assertThat(history.roster().unconfirmed()).isEmpty();
-assertThat(get()).isInstanceOf(Answer.Served.class);
-}
+        assertThat(history.roster().unconfirmed()).isEmpty();
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
 
-@Test void statusSaysWhenTheEdgesAreTooFewOrBadlyPlaced() {
+    @Test
+    void statusSaysWhenTheEdgesAreTooFewOrBadlyPlaced() {
         openRiding(4);
         assertThat(status().edgeAdvice()).isEmpty();
 

@@ -4,10 +4,13 @@ import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.READ;
 import static lamplighter.protocol.kernel.bucket.BucketHealth.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Random;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.DefinitionCommand;
@@ -39,6 +42,37 @@ class ReturnFromOutageTest extends Incident {
         }
 
         assertThat(runUntil(() -> count(Event.RESUMED) == 60)).isLessThan(1.5);
+    }
+
+    @Test
+    void boxesThatLapseAgainAndAgainDoNotPutOffTheSealOfAnother() {
+        settle(100, 0, 100, Settings.DEFAULT);
+        BoxMachine dead = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(dead);
+        var lossy = new LinkedHashMap<IncarnationHistory, Long>();
+        bystanders().stream().skip(1).map(this::lifeOf).forEach(other -> lossy.put(other, other.lastBeatAt()));
+        var random = new Random(seed);
+        fleet.store().goAway(seconds(10), true);
+        lossy.keySet().forEach(other -> loseBeats(other, random.nextDouble(10, 21)));
+
+        for (int tenths = 0; tenths < 600; tenths++) {
+            runFor(0.1);
+            if (tenths == 180) {
+                dead.powerOff();
+            }
+            lossy.replaceAll((other, last) -> {
+                if (other.lastBeatAt() > last) {
+                    loseBeats(other, random.nextDouble(8, 14));
+                }
+                return other.lastBeatAt();
+            });
+        }
+
+        assertThat(isMember(life)).isFalse();
+    }
+
+    private static void loseBeats(IncarnationHistory life, double seconds) {
+        life.agent().machine().uplink().delayRequests("put beats/", FOR_GOOD, seconds(seconds));
     }
 
     @Test
