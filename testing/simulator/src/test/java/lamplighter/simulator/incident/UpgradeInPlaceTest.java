@@ -61,18 +61,15 @@ class UpgradeInPlaceTest extends Incident {
     void aDeathJustAfterAnUpgradeIsDatedAcrossAnOutage() {
         open(6, 0, 1, lease(20));
         runFor(60);
-        BoxMachine dead = owner();
-        fleet.boxes().forEach(box -> {
-            box.uplink().delayRequests("put roster", FOR_GOOD, seconds(20));
-            box.uplink().delayRequests("list ", FOR_GOOD, seconds(20));
-            box.agent().upgrade();
-        });
-        runUntil(() -> fleet.boxes().stream().allMatch(box -> box.agent().upgrades() == 1));
-        runUntilItHasBeaten(dead);
+        BoxMachine dead = lastInRank();
         IncarnationHistory life = lifeOf(dead);
+        fleet.boxes().forEach(box -> box.agent().upgrade());
+        runUntil(() -> fleet.boxes().stream().allMatch(box -> box.agent().upgrades() == 1));
+        allBut(dead).forEach(box -> box.uplink().cut(seconds(40)));
+        long cutAt = fleet.world().now();
+        runUntilItHasBeaten(dead);
         dead.powerOff();
-        fleet.boxes().forEach(box -> box.uplink().cut(seconds(40)));
-        runFor(40);
+        runFor(40 - secondsSince(cutAt));
 
         assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
     }
