@@ -24,7 +24,8 @@ class GuardLinkTest {
                 BucketMove.Stage.BEGUN,
                 new StoreTime(0),
                 0,
-                0);
+                0,
+                List.of());
         try (var thread = new ProtocolThread("traffic")) {
             GuardLink.Saved saved =
                     new GuardLink(command, null, thread).startGuard().save(_ -> {});

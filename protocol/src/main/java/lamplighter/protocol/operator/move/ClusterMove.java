@@ -25,7 +25,7 @@ import lamplighter.protocol.state.move.MovingBucket;
 public final class ClusterMove {
     /**
      * @param objects how many this run carried
-     * @param silent the nodes that this run asked about the target, and that did not answer
+     * @param silent the nodes that were asked about the target, and that did not answer
      */
     public record Result(long objects, List<String> silent) {}
 
@@ -61,15 +61,15 @@ public final class ClusterMove {
     }
 
     private CompletableFuture<Result> run(Session fleet, Context from, Context into) {
-        var proposal = new Proposal(fleet, from, into, to, progress);
-        return proposal.begin()
+        return new Proposal(fleet, from, into, to, progress)
+                .begin()
                 .thenCompose(move -> fleet.refreshRoster()
                         .thenCompose(_ ->
                                 new Transfer(from, into, move, fleet.rosters().roster(), progress).run())
                         .thenCompose(objects -> arrive(from, into, move)
                                 // Each node sees for itself that it needs the source no more.
                                 .thenCompose(_ -> Futures.sleep(from, MovingBucket.LOOK.plusSeconds(1)))
-                                .thenApply(_ -> new Result(objects, proposal.silent()))));
+                                .thenApply(_ -> new Result(objects, move.silent()))));
     }
 
     private CompletableFuture<Void> arrive(Context from, Context into, BucketMove move) {

@@ -52,7 +52,7 @@ final class Proposal {
         this.fleet = fleet;
         this.source = source;
         this.target = target;
-        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0);
+        proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0, List.of());
         answers = new Answers(source, proposed.id(), progress);
     }
 
@@ -79,10 +79,6 @@ final class Proposal {
                                 .map(move -> tidy(move).thenApply(_ -> move))
                                 .orElseGet(() ->
                                         CompletableFuture.failedFuture(failure.orElseGet(Proposal::superseded)))));
-    }
-
-    List<String> silent() {
-        return answers.silent();
     }
 
     private CompletableFuture<Void> propose(@Nullable ETag earlier) {
@@ -117,8 +113,14 @@ final class Proposal {
 
     private CompletableFuture<Void> decide(ETag proposal, BucketMove.Stage stage, Duration clockLead) {
         Duration spread = TargetCheck.spread(fleet.rosters().roster().timings());
-        var decided =
-                new BucketMove(proposed.id(), proposed.to(), stage, sourceNow, clockLead.toMillis(), spread.toMillis());
+        var decided = new BucketMove(
+                proposed.id(),
+                proposed.to(),
+                stage,
+                sourceNow,
+                clockLead.toMillis(),
+                spread.toMillis(),
+                answers.silent());
         return Futures.write(source, new Write(BucketMove.KEY, proposal, Json.encode(decided)))
                 .thenAccept(_ -> {});
     }

@@ -3,6 +3,7 @@ package lamplighter.protocol.state.move;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -16,9 +17,16 @@ import lamplighter.protocol.state.roster.RosterHead;
  * @param began by the source's clock
  * @param clockLeadMillis how far the target's clock is ahead
  * @param spreadMillis each box takes its beat across at a random moment within so long, or they would meet the throttle together
+ * @param silent the nodes that did not answer the proposal, for whichever run ends the move to name
  */
 public record BucketMove(
-        String id, BucketAddress to, Stage stage, StoreTime began, long clockLeadMillis, long spreadMillis) {
+        String id,
+        BucketAddress to,
+        Stage stage,
+        StoreTime began,
+        long clockLeadMillis,
+        long spreadMillis,
+        List<String> silent) {
     /** Keys that begin with this are about the move, and are not moved themselves. */
     public static final String KEY = RosterHead.SNAPSHOTS + "move";
 
@@ -38,6 +46,7 @@ public record BucketMove(
         requireNonNull(id);
         requireNonNull(to);
         requireNonNull(stage);
+        silent = List.copyOf(silent);
     }
 
     public static Optional<BucketMove> in(GetResult result) {

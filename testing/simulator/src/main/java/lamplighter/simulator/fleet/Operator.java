@@ -112,6 +112,10 @@ public final class Operator {
     }
 
     public Command moveCluster(String from, String to) {
+        return moveCluster(from, to, _ -> {});
+    }
+
+    public Command moveCluster(String from, String to, Consumer<ClusterMove.Result> report) {
         var target = new BucketAddress(to, null);
         return run("cluster move --bucket " + from + " --to " + to, (command, _) -> {
             command.setBucket(from);
@@ -120,7 +124,8 @@ public final class Operator {
                             command.bucketsOf(command.process()),
                             target,
                             Progress.NONE)
-                    .run();
+                    .run()
+                    .thenAccept(report);
         });
     }
 
