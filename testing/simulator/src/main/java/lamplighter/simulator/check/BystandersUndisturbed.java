@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.Tenure;
@@ -131,6 +132,7 @@ final class BystandersUndisturbed extends Checker {
                     left.merge(new Tie(name, host.app()), host.version(), Math::max);
                 } else if (row instanceof AppRow app
                         && app.status() == AppRow.Status.MOVING
+                        && !wasUnderWay(app, AppRow.among(before.getOrDefault(name, List.of())))
                         && !movable.contains(name)
                         && !isPartOfASplit(app)
                         && !isMovedForItsCost(writer, name)) {
@@ -175,6 +177,15 @@ final class BystandersUndisturbed extends Checker {
             throw broken("%s cut a request for %s to %s, beside the orders %s"
                     .formatted(agent.machine(), route.hostname(), app, waitingIn(tenure)));
         }
+    }
+
+    /** That very move was judged as it began. The slots' counts may have changed since. */
+    private static boolean wasUnderWay(AppRow app, @Nullable AppRow was) {
+        return was != null
+                && was.status() == app.status()
+                && was.id().equals(app.id())
+                && was.slot() == app.slot()
+                && Objects.equals(was.move(), app.move());
     }
 
     /** {@link ComesToRest} sees that such moves end. */
