@@ -74,3 +74,46 @@ looked for undeclared changes to the tests, checkers, models, scenarios and prom
 | `ParsingTest`'s envelope; `ContainerFaultsIT`'s inits; `GuardIT`'s order of kills | As strict | The envelope has grown, and a container has two inits. `GuardIT` still demands that apps were left over. |
 | `OldBucketIT`; the upgrade in `TransientErrorsTest` | As strict, but for one | Three releases are converted, and `UpgradeTest` interrupts every call and repeats the command. That one run rides out passing errors is not tested. |
 | `bench.upgrade`: no request fails in a rolling upgrade | Agreed | Releases no longer run side by side. None may fail outside a stop of under 60 s. It no longer checks the old nodes' exit codes. |
+
+## Replaced with the pushed roster, bounded rides and the growing catalog
+
+A second reader, a model that wrote none of the changes, read the authors' pairs, and the diff from 154ab806 to a3285a40 of existing tests, checkers, models, planted bugs and promises.
+New tests were read only where they replace one. It ran the classes that it changed, and 800 seeds under the narrowed checkers (from 21510000, and 200 from 21511000 after the rows marked "later"): none failed.
+It ran no real process, model or planted bug, and no fleet of 3,000 boxes.
+
+### Eased too far
+
+| test or check | what it let through | now |
+|---|---|---|
+| `DeadlinesTest.aFleetThatHasOutgrown…` set `rebalance=off` at 4,000 boxes, for `witness=on` at 3,000. Undeclared. | A regression: with 2,500 to 3,000 boxes and 8,192 slots, the default budget refuses `witness=on`. Its longer grace makes the sum 45.4 and 61.9 s at 3,000. | Open at this reading; in `KnownGapsTest` |
+| The promises lost their lines for K20 and K21. Undeclared. | K20 is fixed only in part. A fleet that has grown, or was converted, can still have too many slots. | Both are back. |
+| K25's and F250's failing tests became passing ones, with a ride of 35 s. | With `ride-out=on` both gaps remain. | The failing tests are back beside them. |
+| `BystandersUndisturbed`, on a box that cannot write bindings | It could close any of those slots at any later time. | The excuse ends for open slots once its beat says that it can write. |
+| `BystandersUndisturbed`, on a split | Anybody could move an app. | Only an edge may begin the move. |
+| `BeatingBoxLives` counted withdrawals by seat. | A seat's former holder counted beside a witness that knew of the change. | The quorum must sit in one lineup. |
+| `StrainedBucketTest` kept one of K21's five timings. `ClusterMoveTest` swapped a clock that is behind for one that is ahead. | The other cases | All run, and pass. |
+| `DeafHeirTest`'s throttled heir with an edge; F249 with one edge; K33's edge with no disk. Undeclared. `SilentBoxTest` with no delay. | Each was replaced by another case. | All are back, and pass. The last may now have no refusal. |
+| `DeadlinesTest`: a lost site's requests take under 2 s | The targets in its place allow 2.8 to 4.9 s. | 2 s again at 600 and 1,000 boxes. At 3,000 they take 2.9 s, so that aim is missed, and the limit is 3. |
+
+### Confirmed
+
+| old test or check | verdict | why, or what stands for it |
+|---|---|---|
+| K20's sum: 82.6 s became 59.5 s | Agreed; it proves no fix | The dead make no load, and failed calls are now charged. But the gain is a changed formula, which leaves out the 10 s that a box waits in a crowd. Its new case held when tried: one box of 600 claimed 10,553 slots 42 to 49 s after the deaths, in three draws. |
+| K21 and `CommandsIT`, with fewer slots | Agreed; the product does less | The default budget accepted 32,768 slots with no boxes. It now accepts 14,425, and 10,553 at 600 boxes. |
+| `container-ride`: apps that do not commit as they start, and 45 for 75 | An easier workload | Its figure holds only for such apps; the first form lost 1.4% of reads. The reader found no test of the fix for that run's 31 moves. |
+| `LawfulHandover`, `one_owner_at_a_time`: a claim after a seal, or a release through the beat | Agreed | Rule 9 changed. Both go by what was stored, and `ReboundIn60` counts from that beat. |
+| Later: a disowned generation covers the same box's lower ones, in both checkers and `disown.pml` | Agreed | Those tenures had ended. Deadlines can only start earlier. |
+| Later: `BystandersUndisturbed` asks the acting agent whether a slot is open, after an upgrade | As strict | The retired agent's copy never closes. The closing must still be lawful. |
+| Later: `seats.pml` counts a newcomer that never knew its seat, if the former holder has withdrawn too | As strict | The rule changed, and the assertion is now made of every set of withdrawals. `BeatingBoxLives` follows it. |
+| `DeafHeirTest`: an heir that cannot read the roster is passed over | Agreed | With an edge it hears of the seal, and must serve. |
+| `RideOutTest`, `07-rides-on-one-witness`, `quorum.pml` | As strict | A ride needs a majority. Each of the two quorums has a variant that must fail. |
+| `VOUCH_ANY_BEAT`; `WitnessQuorumTest`'s blip | As strict | Both still demand a withdrawal. |
+| `RecoveryTest`: 20 s between a step of the clock and the first `recover` | Agreed | Without them that `recover` refuses, which is safe. What the test is for comes later, unchanged. |
+| `DriverIT`: the store is stopped before the guard | As strict | The kernel must still kill the app. `GuardIT` has the silent guard. |
+| `Checker.hasRoom`, `DefinitionsHold`, `BucketHistory`, `TrueCatalog` | As strict | `always-on` holds at once. Versions that shared a write were confirmed, and a slot and generation name one tenure. |
+| `DeployTest`, `SlotClassesTest`, `CatalogFormatTest`, `UploadIT`, F178's test; undeclared, `PageFilesTest` and the dead writer's reservation | As strict, or stricter | `ReservationTest` allows 5 s where the failing test allowed 25. |
+| `CatalogFollowerTest`: six reads for three; `HostChangesTest`; `HttpBucketTest` | Agreed | Pages split. A command's commits now read pages after the head. Only MinIO gets a new connection after a refusal. |
+| `FullPagesTest`, `ProbeTest`, `RefusedWritesTest`, F131's script | Gone with the feature | `GrowingCatalogTest`, `KeepAliveTest` and `WorkingTimeTest` hold what is left. |
+| Undeclared: a simulated scenario of over 3,000 boxes starts in waves, after its edges | An easier start | No earlier scenario is that large. It shows nothing of such a fleet's cold start. |
+| The promises: a lost binding is found "in about" 10 s, not "within"; a box rides on most of its witnesses, not all | Agreed | Both are weaker. The first is quicker in a large fleet, and rides are now bounded. |

@@ -18,4 +18,4 @@ The witnesses that such a beat names may not be the ones that the box rides on, 
 
 The third is the most promising: it changes nothing where the two clocks are one. It would need a check that the stamps' clock is steady, and a place in the model of dating.
 
-**Since 0.6.0** the wait ends with [the bound on a ride](../restarting-witnesses.md#the-bound). `BoundedRideTest` shows that.
+**Since 0.6.0** the wait ends with [the bound on a ride](../restarting-witnesses.md#the-bound). `BoundedRideTest` shows that, and `KnownGapsTest` what is left with `ride-out=on`.

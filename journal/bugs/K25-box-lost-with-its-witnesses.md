@@ -28,4 +28,4 @@ More witnesses make the case rarer, and a limit on the ride gives up 1. The defa
 booting a snapshot is how a lost cloud machine is usually replaced. Only the operator, or the hardware, knows which it is.
 Nothing was tried for the waits for a box whose beat was deleted, or written after a step back of the store's clock: there the witnesses may be alive, and it is only unknown which they are.
 
-**Since 0.6.0** the wait ends with [the bound on a ride](../restarting-witnesses.md#the-bound). `BoundedRideTest` shows that.
+**Since 0.6.0** the wait ends with [the bound on a ride](../restarting-witnesses.md#the-bound). `BoundedRideTest` shows that, and `KnownGapsTest` what is left with `ride-out=on`.

@@ -52,14 +52,15 @@ class DeadlinesTest {
 
     /** Its standbys have read, so a seal for each box and a write for each slot are left. They begin as the first lease ends. */
     @ParameterizedTest
-    @CsvSource({"600, 8.5", "1000, 9.5", "3000, 11"})
-    void theMostSlotsKeepTheDeadlinesAndLetALostSiteMeetItsTarget(int boxes, double targetSeconds) {
+    @CsvSource({"600, 8.5, 2", "1000, 9.5, 2", "3000, 11, 3"})
+    void theMostSlotsKeepTheDeadlinesAndLetALostSiteMeetItsTarget(int boxes, double targetSeconds, double mostWork) {
         int most = of(Settings.DEFAULT, boxes, 1).mostSlots(1 << 22);
 
         assertThat(of(Settings.DEFAULT, boxes, most).objection()).isEmpty();
         assertThat(of(Settings.DEFAULT, boxes, most + 1).objection()).isPresent();
         var fleet = new Timings(Settings.DEFAULT, boxes);
         double work = (boxes + most) / 3.0 / new Timings(Settings.DEFAULT, 2 * boxes / 3).spareRate();
+        assertThat(work).isLessThan(mostWork);
         assertThat(Spans.seconds(fleet.lease().minus(fleet.beatPeriod())) + work)
                 .isLessThan(targetSeconds);
     }

@@ -52,19 +52,33 @@ final class BeatingBoxLives extends Checker {
                 .putIfAbsent(edge, withdrawal);
     }
 
+    /** All of the quorum must sit in one lineup: a seat's former holder does not count beside one that knew of the change. */
+    private boolean hasQuorumWithdrawn(String incarnation, WitnessTerm term) {
+        Map<String, Lineup> known = new HashMap<>();
+        withdrawals
+                .getOrDefault(new Term(incarnation, term.number()), Map.of())
+                .forEach(
+                        (edge, said) -> known.put(edge, Objects.requireNonNullElse(said.lineup(), Lineup.first(term))));
+        return known.values().stream()
+                .anyMatch(lineup ->
+                        withdrawnIn(lineup, known) >= Math.min(2, term.edges().size()));
+    }
+
+    private static long withdrawnIn(Lineup lineup, Map<String, Lineup> known) {
+        return lineup.seats().stream()
+                .filter(seat -> {
+                    Lineup its = known.get(seat.edge());
+                    // A newcomer need not know of its seat if the former holder has withdrawn too.
+                    boolean vacated = seat.since() == lineup.version() && known.containsKey(lineup.unseated());
+                    return its != null && (vacated || its.seats().contains(seat)) && its.version() <= lineup.version();
+                })
+                .count();
+    }
+
     private void checkAge(Uplink writer, IncarnationHistory life) {
         Beat last = life.lastBeat();
         WitnessTerm term = last.witnesses();
-        boolean withdrawn = term != null
-                && withdrawals.getOrDefault(new Term(last.incarnation(), term.number()), Map.of()).entrySet().stream()
-                                .map(said -> Objects.requireNonNullElse(
-                                                said.getValue().lineup(), Lineup.first(term))
-                                        .edges()
-                                        .indexOf(said.getKey()))
-                                .filter(seat -> seat >= 0)
-                                .distinct()
-                                .count()
-                        >= Math.min(2, term.edges().size());
+        boolean withdrawn = term != null && hasQuorumWithdrawn(last.incarnation(), term);
         long lease = withdrawn ? life.shortestLease() : last.lease().toNanos();
         long age = now() - life.lastBeatAt();
         if (writer != life.agent().machine().uplink() && age < lease) {

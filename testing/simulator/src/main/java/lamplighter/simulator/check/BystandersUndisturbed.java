@@ -14,6 +14,7 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -45,8 +46,11 @@ final class BystandersUndisturbed extends Checker {
 
     private record Held(int slot, long generation) {}
 
-    /** The tenures whose slots have had another heir, an order to hand over, or an owner that could not write them. */
+    /** The tenures whose slots have had another heir, or an order to hand over. */
     private final Set<Held> mayLeave = new HashSet<>();
+
+    /** Those whose owner cannot write them, and those that it closed while it could not. */
+    private final Set<Held> unwritable = new HashSet<>();
 
     /** By slot: the orders that its owner may have read. Unlike the binding, it keeps those that damage has taken away. */
     private final Map<Integer, Set<Order>> orders = new HashMap<>();
@@ -92,15 +96,28 @@ final class BystandersUndisturbed extends Checker {
         for (int slot = 0; slot < roster.slots(); slot++) {
             Binding binding = history.binding(slot);
             IncarnationHistory life = history.owner(slot);
-            WriteTrouble said = life == null ? null : life.lastBeat().load().trouble();
             if (binding != null
                     && life != null
-                    && said != null
-                    && said.stuck()
+                    && saysStuck(life.lastBeat())
                     && life.agent().machine().uplink().openSince() > now()) {
-                mayLeave.add(new Held(slot, binding.generation()));
+                unwritable.add(new Held(slot, binding.generation()));
             }
         }
+    }
+
+    @Override
+    public void beatWritten(Uplink writer, @Nullable Beat before, @Nullable Beat after) {
+        IncarnationHistory life = after == null || unwritable.isEmpty() ? null : history.life(after.incarnation());
+        if (life != null && after != null && !after.isSealed() && !saysStuck(after)) {
+            life.agent().box().gate().tenures().stream()
+                    .filter(Tenure::isOpen)
+                    .forEach(open -> unwritable.remove(new Held(open.slot(), open.generation())));
+        }
+    }
+
+    private static boolean saysStuck(Beat beat) {
+        WriteTrouble said = beat.load().trouble();
+        return said != null && said.stuck();
     }
 
     @Override
@@ -134,7 +151,7 @@ final class BystandersUndisturbed extends Checker {
                         && app.status() == AppRow.Status.MOVING
                         && !wasUnderWay(app, AppRow.among(before.getOrDefault(name, List.of())))
                         && !movable.contains(name)
-                        && !isPartOfASplit(app)
+                        && !isPartOfASplit(writer, AppRow.among(before.get(name)), app)
                         && !isMovedForItsCost(writer, name)) {
                     throw broken("%s moves %s, which nobody asked for".formatted(writer, name));
                 }
@@ -194,10 +211,12 @@ final class BystandersUndisturbed extends Checker {
         return costs && fleet.boxes().stream().anyMatch(box -> box.uplink() == writer) && movable.add(app);
     }
 
-    /** The limit of slots has been raised, and the app goes to an emptier slot. */
-    private boolean isPartOfASplit(AppRow app) {
+    /** The limit of slots has been raised, and an edge sends the app to an emptier slot. */
+    private boolean isPartOfASplit(Uplink writer, @Nullable AppRow before, AppRow app) {
         CatalogHead head = history.catalog().head();
+        boolean hadBegun = before != null && before.status() == AppRow.Status.MOVING;
         return head.splitting()
+                && (hadBegun || fleet.edges().stream().anyMatch(edge -> edge.uplink() == writer))
                 && app.slots()
                         .anyMatch(to -> head.counts().appsIn(to) < head.counts().appsIn(app.slot()));
     }
@@ -221,9 +240,10 @@ final class BystandersUndisturbed extends Checker {
         }
         boolean isForAnother = waitingIn(tenure).stream()
                 .anyMatch(order -> order instanceof Order.HandOver(AppId id) && id != null && !id.equals(app.id()));
+        var held = new Held(tenure.slot(), tenure.generation());
         return !isOpen(agent, tenure)
                 && !isForAnother
-                && (mayLeave.contains(new Held(tenure.slot(), tenure.generation())) || !isSettledWith(agent, tenure));
+                && (mayLeave.contains(held) || unwritable.contains(held) || !isSettledWith(agent, tenure));
     }
 
     /** A request that was carried through an upgrade has the retired agent's copy of the tenure, which never closes. */

@@ -9,8 +9,8 @@ import lamplighter.simulator.store.Uplink;
 
 /**
  * A saved binding stands, unrenewed, for as long as its owner does (rules 4 and 9). It changes hands only once the owner
- * has released it, in the binding or through its beat,, been sealed or left the roster, and only by the new owner's own write. A recovery releases the slots of the
- * fleet that it has halted, and {@link OneServer} sees that their owners have stopped.
+ * has released it, in the binding or through its beat, been sealed or left the roster, and only by the new owner's own write.
+ * A recovery releases the slots of the fleet that it has halted, and {@link OneServer} sees that their owners have stopped.
  */
 final class LawfulHandover extends Checker {
     LawfulHandover(SimulatedFleet fleet, BucketHistory history) {

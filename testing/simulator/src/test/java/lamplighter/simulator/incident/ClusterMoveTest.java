@@ -113,10 +113,11 @@ class ClusterMoveTest extends Incident {
         everythingIsServed();
     }
 
-    @Test
-    void atTheReferenceSizeNoRequestWaitsFiveSecondsThoughOneThrottleCoversBothBuckets() {
+    @ParameterizedTest
+    @ValueSource(ints = {-600, 600})
+    void atTheReferenceSizeNoRequestWaitsFiveSecondsThoughOneThrottleCoversBothBuckets(int clockLead) {
         start(600, 8192, 8192, Settings.DEFAULT.withRebalance(false));
-        cluster().add(SECOND, OPAQUE).stepClock(seconds(600));
+        cluster().add(SECOND, OPAQUE).stepClock(seconds(clockLead));
         load(200, 1);
         long began = fleet.world().now();
 

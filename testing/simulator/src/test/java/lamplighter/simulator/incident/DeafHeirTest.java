@@ -38,13 +38,18 @@ class DeafHeirTest extends Incident {
         }
     }
 
-    @Test
-    void soItDoesWhenItHearsOfTheSealAndCannotReadTheBinding() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesWhenItHearsOfTheSealAndCannotReadTheBinding(boolean throttled) {
         open(6, 1);
         BoxMachine dead = owner();
         BoxMachine deaf = standbyAfterTheDeathOf(dead);
 
-        deaf.uplink().delayRequests("get ", FOR_GOOD, FOR_GOOD);
+        if (throttled) {
+            deaf.uplink().throttle("get ", FOR_GOOD);
+        } else {
+            deaf.uplink().delayRequests("get ", FOR_GOOD, FOR_GOOD);
+        }
 
         runUntilShopLeaves(dead);
         assertThat(owner()).isNotEqualTo(deaf);

@@ -112,6 +112,20 @@ class EdgeRestartTest extends Incident {
     }
 
     @Test
+    void aRideOutOutlastsOneEdgeOfThreeThatHasNoDisk() {
+        open(6, 3, 1, WITNESSED.withRideOut(true));
+        runFor(10);
+        fleet.store().goAway(FOR_GOOD, true);
+        runFor(30);
+        assertThat(serves(owner())).isTrue();
+        fleet.edges().getLast().kill();
+        fleet.edges().getLast().start();
+        runFor(30);
+
+        assertThat(serves(owner())).isTrue();
+    }
+
+    @Test
     void statusSaysWhenTheEdgesAreTooFewOrBadlyPlaced() {
         openRiding(4);
         assertThat(status().edgeAdvice()).isEmpty();

@@ -10,7 +10,10 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -79,6 +82,45 @@ class KnownGapsTest extends Incident {
         box.start();
 
         runWatchedBy("DeathKnownIn45", 30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K20-third-of-3000-boxes.md", withExceptions = Gap.class)
+    void threeThousandBoxesMayTurnWitnessesOn() {
+        var plain = new Deadlines(new Timings(Settings.DEFAULT, 3000), CatalogHead.DEFAULT_SLOTS);
+        var witnessed = new Deadlines(new Timings(WITNESSED, 3000), CatalogHead.DEFAULT_SLOTS);
+
+        demand(!witnessed.missesMoreThan(plain), "witness=on is accepted");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K25-box-lost-with-its-witnesses.md", withExceptions = Gap.class)
+    void aRidingBoxThatDiesWithItsWitnessesIsReplacedWithoutAnOperator() {
+        open(6, 3, 1, RIDING);
+        runFor(10);
+        BoxMachine dead = owner();
+        dead.powerOff();
+        fleet.edges().forEach(Machine::powerOff);
+        runFor(5);
+        fleet.edges().forEach(Machine::start);
+        runFor(55);
+
+        assertThat(owner()).isNotEqualTo(dead);
+        demand(get() instanceof Answer.Served, "it is served within 60 s");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/F250-fast-date-leaves-a-riders-orphans-dark.md", withExceptions = Gap.class)
+    void aRidingBoxIsReplacedBehindABalancerWhoseClockIsFast() {
+        open(6, 3, 1, RIDING);
+        fleet.store().table().setDateAhead(seconds(30));
+        runFor(30);
+        BoxMachine dead = owner();
+        dead.powerOff();
+        runFor(60);
+
+        assertThat(owner()).isNotEqualTo(dead);
+        demand(get() instanceof Answer.Served, "it is served within 60 s");
     }
 
     /** By chance it takes thousands of spells, so one box is given that luck. */

@@ -15,6 +15,7 @@ import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A box beats, and cannot write a binding that names it. No seal will ever free that slot, so the box must. */
@@ -40,9 +41,9 @@ class ReleaseThroughTheBeatTest extends Incident {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSlotLeavesABoxWhoseCommitHangs(boolean rideOut) {
-        open(3, 3, 1, rideOut ? WITNESSED.withRideOut(true) : Settings.DEFAULT);
+    @CsvSource({"1, false", "3, false", "3, true"})
+    void aSlotLeavesABoxWhoseCommitHangs(int edges, boolean rideOut) {
+        open(3, edges, 1, rideOut ? WITNESSED.withRideOut(true) : Settings.DEFAULT);
         BoxMachine stuck = owner();
         lose(stuck, "put apps/");
         post();

@@ -21,13 +21,15 @@ class SilentBoxTest extends Incident {
             Settings.DEFAULT.withOrphanWaitMillis(15_000).withRetryReads(true);
     private static final double GAP = 0.05;
 
-    @Test
-    void aDeathFailsOnlyTheRequestsOfItsFirstHalfSecondAndThoseForTheKnownOrphan() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeathFailsOnlyTheRequestsOfItsFirstHalfSecondAndThoseForTheKnownOrphan(boolean slowClaim) {
         open(4, 1);
         visit(1);
         owner().powerOff();
-        // Or the claim may land before the roster does, and the edge never know of an orphan.
-        fleet.boxes().forEach(box -> box.uplink().delayRequests("put apps/", seconds(0.3), FOR_GOOD));
+        if (slowClaim) { // Or the claim may land before the roster does, and the edge never know of an orphan.
+            fleet.boxes().forEach(box -> box.uplink().delayRequests("put apps/", seconds(0.3), FOR_GOOD));
+        }
 
         List<Answer> answers = visit(12);
 
@@ -35,9 +37,8 @@ class SilentBoxTest extends Incident {
         assertThat(answers.subList((int) (0.5 / GAP), (int) (5 / GAP))).allMatch(Answer.Served.class::isInstance);
         assertThat(answers)
                 .filteredOn(Answer.Refused.class::isInstance)
-                .isNotEmpty()
-                .hasSizeLessThan(15)
-                .containsOnly(new Answer.Refused(Refusal.NO_OWNER));
+                .hasSizeBetween(slowClaim ? 1 : 0, 14)
+                .allMatch(new Answer.Refused(Refusal.NO_OWNER)::equals);
     }
 
     @Test

@@ -13,17 +13,20 @@ import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fleets as large as their budget allows lose many boxes in a brown-out. The checkers watch both deadlines. */
 class StrainedBucketTest extends Incident {
-    @Test
-    void theMostSlotsThatAreAcceptedOutlastTheLossOfSitesInABrownOut() {
+    @ParameterizedTest
+    @ValueSource(ints = {22, 23, 24, 25, 26})
+    void theMostSlotsThatAreAcceptedOutlastTheLossOfSitesInABrownOut(int apart) {
         int slots = new Deadlines(new Timings(Settings.DEFAULT, 600), 1).mostSlots(16_384);
         settle(600, 0, slots, Settings.DEFAULT);
         worstBrownOut();
         runFor(5);
         pool(0).forEach(Machine::powerOff);
-        runFor(22 + Math.floorMod(seed, 5));
+        runFor(apart);
         pool(1).forEach(Machine::powerOff);
         pool(2).subList(0, 150).forEach(Machine::powerOff);
 
