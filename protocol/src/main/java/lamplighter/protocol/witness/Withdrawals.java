@@ -46,7 +46,7 @@ public final class Withdrawals {
             LocalTick at,
             @Nullable LocalTick revokedAt) {}
 
-    private record Entry(String edge, ToBox.Withdrawal withdrawal, LocalTick at) {
+    record Entry(String edge, ToBox.Withdrawal withdrawal, LocalTick at) {
         Lineup lineup(WitnessTerm term) {
             return Objects.requireNonNullElseGet(withdrawal.lineup(), () -> Lineup.first(term));
         }
@@ -164,7 +164,7 @@ public final class Withdrawals {
     }
 
     /** The withdrawals that each empty a seat, both in the newest lineup that any tells of and in the one before. */
-    private List<Entry> counted(String incarnation, WitnessTerm term) {
+    List<Entry> counted(String incarnation, WitnessTerm term) {
         List<Entry> all = from(incarnation, term.number());
         Set<String> withdrawn = all.stream().map(Entry::edge).collect(Collectors.toSet());
         return all.stream()
