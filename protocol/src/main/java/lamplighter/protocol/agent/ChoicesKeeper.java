@@ -59,12 +59,10 @@ final class ChoicesKeeper {
 
     private static Optional<Write> testify(Testimony own, GetResult.@Nullable Found found) {
         Testimony stored = Testimony.in(found);
-        if (own.generations() <= stored.generations() && own.knownAt() <= stored.knownAt() + RENEW_AFTER_MILLIS) {
-            return Optional.empty();
-        }
-        Testimony later = own.knownAt() > stored.knownAt() ? own : stored;
-        var both =
-                new Testimony(Math.max(own.generations(), stored.generations()), later.rideMillis(), later.knownAt());
+        Testimony both = stored.and(own);
+if (both.generations() == stored.generations() && both.rideMillis() == stored.rideMillis() && both.knownAt() <= stored.knownAt() + RENEW_AFTER_MILLIS) {
+return Optional.empty();
+}
         return Optional.of(new Write(Testimony.KEY, found == null ? null : found.tag(), Json.encode(both)));
     }
 }

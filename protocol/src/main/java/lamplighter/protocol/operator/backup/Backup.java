@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import lamplighter.protocol.operator.recovery.RiderCheck;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -87,8 +91,7 @@ public final class Backup {
                             return writer.finish(new Manifest.Fleet(
                                     began,
                                     roster.longestRide().isPositive()
-                                            ? null
-                                            : session.rosters().storeNow(),
+                                            ? null : RiderCheck.currentAt(requireNonNull(session.rosters().head())).orElse(null),
                                     RosterChoices.of(roster),
                                     roster.slots(),
                                     head.slotLimit(),

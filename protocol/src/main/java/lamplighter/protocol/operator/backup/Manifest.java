@@ -31,7 +31,7 @@ public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Int
 
     /**
      * @param at when the backup began, by the store's clock
-     * @param noRidersAt when it ended, unless a box might then ride out an outage
+     * @param noRidersAt when its bucket was last known to be current, unless a box might then ride out an outage
      * @param appsEver how many apps had been given a slot
      * @param highest no generation, epoch or version that the backup met was higher
      */

@@ -1,5 +1,9 @@
 package lamplighter.protocol.operator.recovery;
 
+import lamplighter.protocol.state.roster.ProgressMark;
+
+import java.util.Comparator;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * since rides may have been lengthened after it was made. So without recent evidence ({@link Testimony#HOLDS_FOR}), it is the
  * longest that the format allows. Each step fails as soon as the wait is longer than the policy's patience.
  */
-final class RiderCheck {
+public final class RiderCheck {
     private final Session session;
     private final Optional<Replacement> replacement;
     private final RiderPolicy policy;
@@ -40,7 +44,14 @@ final class RiderCheck {
         this.policy = policy;
     }
 
-    Duration longestRide() {
+    /** When the roster last showed that it was no old copy. Any command may amend one, but a recovery that wrote had passed this check. */
+public static Optional<StoreTime> currentAt(RosterHead head) {
+return Stream.concat(Stream.ofNullable(head.progress()).map(ProgressMark::at),
+head.steps().stream().filter(step -> step.change().floor() != null || Halt.isClaim(step)).map(RosterHead.Step::at))
+.max(Comparator.comparingLong(StoreTime::epochMillis));
+}
+
+Duration longestRide() {
         return longest;
     }
 
@@ -71,11 +82,7 @@ final class RiderCheck {
             var evidence = new ArrayList<StoreTime>();
             replacement.flatMap(Replacement::noRidersAt).ifPresent(evidence::add);
             if (halted != null) {
-                Optional.ofNullable(halted.progress()).ifPresent(mark -> evidence.add(mark.at()));
-                // Any command may amend an old roster. A recovery that got as far as writing had passed this check.
-                halted.steps().stream()
-                        .filter(step -> step.change().floor() != null || Halt.isClaim(step))
-                        .forEach(step -> evidence.add(step.at()));
+                currentAt(halted).ifPresent(evidence::add);
             }
 
             Testimony testimony = Testimony.in(found.orElse(null));

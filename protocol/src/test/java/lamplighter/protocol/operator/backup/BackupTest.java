@@ -232,7 +232,16 @@ class BackupTest {
         assertThat(cluster.state("*.idle.example")).isNull();
     }
 
-    private Backup.Result backUp() {
+    @Test
+void aNewBackupOfABucketThatMayBeAnOldCopySaysNothingOfRiders() {
+List.of("a", "b").forEach(cluster::powerOff);
+world.runFor(Duration.ofMinutes(1));
+backUp();
+
+assertThatThrownBy(() -> restore(cluster)).hasMessageContainingAll("old copy", "--none-cut-off");
+}
+
+private Backup.Result backUp() {
         return world.await(Backup.run(cluster.context, archive, Progress.NONE));
     }
 
