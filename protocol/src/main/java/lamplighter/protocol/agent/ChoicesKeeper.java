@@ -60,9 +60,11 @@ final class ChoicesKeeper {
     private static Optional<Write> testify(Testimony own, GetResult.@Nullable Found found) {
         Testimony stored = Testimony.in(found);
         Testimony both = stored.and(own);
-if (both.generations() == stored.generations() && both.rideMillis() == stored.rideMillis() && both.knownAt() <= stored.knownAt() + RENEW_AFTER_MILLIS) {
-return Optional.empty();
-}
+        if (both.generations() == stored.generations()
+                && both.rideMillis() == stored.rideMillis()
+                && both.knownAt() <= stored.knownAt() + RENEW_AFTER_MILLIS) {
+            return Optional.empty();
+        }
         return Optional.of(new Write(Testimony.KEY, found == null ? null : found.tag(), Json.encode(both)));
     }
 }

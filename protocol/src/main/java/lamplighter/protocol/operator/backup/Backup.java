@@ -1,9 +1,6 @@
 package lamplighter.protocol.operator.backup;
 
 import static java.util.Objects.requireNonNull;
-
-import lamplighter.protocol.operator.recovery.RiderCheck;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -22,6 +19,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.RosterChoices;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
+import lamplighter.protocol.operator.recovery.RiderCheck;
 import lamplighter.protocol.operator.recovery.SlotApps;
 import lamplighter.protocol.operator.recovery.SlotContents;
 import lamplighter.protocol.state.app.AppId;
@@ -91,7 +89,10 @@ public final class Backup {
                             return writer.finish(new Manifest.Fleet(
                                     began,
                                     roster.longestRide().isPositive()
-                                            ? null : RiderCheck.currentAt(requireNonNull(session.rosters().head())).orElse(null),
+                                            ? null
+                                            : RiderCheck.currentAt(requireNonNull(
+                                                            session.rosters().head()))
+                                                    .orElse(null),
                                     RosterChoices.of(roster),
                                     roster.slots(),
                                     head.slotLimit(),

@@ -1,14 +1,11 @@
 package lamplighter.protocol.operator.recovery;
 
-import lamplighter.protocol.state.roster.ProgressMark;
-
-import java.util.Comparator;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,6 +19,7 @@ import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.roster.ProgressMark;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.state.roster.Testimony;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +43,16 @@ public final class RiderCheck {
     }
 
     /** When the roster last showed that it was no old copy. Any command may amend one, but a recovery that wrote had passed this check. */
-public static Optional<StoreTime> currentAt(RosterHead head) {
-return Stream.concat(Stream.ofNullable(head.progress()).map(ProgressMark::at),
-head.steps().stream().filter(step -> step.change().floor() != null || Halt.isClaim(step)).map(RosterHead.Step::at))
-.max(Comparator.comparingLong(StoreTime::epochMillis));
-}
+    public static Optional<StoreTime> currentAt(RosterHead head) {
+        return Stream.concat(
+                        Stream.ofNullable(head.progress()).map(ProgressMark::at),
+                        head.steps().stream()
+                                .filter(step -> step.change().floor() != null || Halt.isClaim(step))
+                                .map(RosterHead.Step::at))
+                .max(Comparator.comparingLong(StoreTime::epochMillis));
+    }
 
-Duration longestRide() {
+    Duration longestRide() {
         return longest;
     }
 

@@ -20,16 +20,17 @@ public record Testimony(long generations, long rideMillis, long knownAt) {
     public static final Duration HOLDS_FOR = Duration.ofSeconds(25);
 
     /** Of two that both still hold, the longer ride counts: the other box may have started on an old copy. */
-public Testimony and(Testimony other) {
-long latest = Math.max(knownAt, other.knownAt);
-return new Testimony(Math.max(generations, other.generations), Math.max(rideAt(latest), other.rideAt(latest)), latest);
-}
+    public Testimony and(Testimony other) {
+        long latest = Math.max(knownAt, other.knownAt);
+        return new Testimony(
+                Math.max(generations, other.generations), Math.max(rideAt(latest), other.rideAt(latest)), latest);
+    }
 
-private long rideAt(long time) {
-return time - knownAt <= HOLDS_FOR.toMillis() ? rideMillis : 0;
-}
+    private long rideAt(long time) {
+        return time - knownAt <= HOLDS_FOR.toMillis() ? rideMillis : 0;
+    }
 
-/** It says nothing if the object is missing or corrupt. */
+    /** It says nothing if the object is missing or corrupt. */
     public static Testimony in(GetResult.@Nullable Found found) {
         return Optional.ofNullable(found)
                 .flatMap(object -> Json.decode(object.body(), Testimony.class))

@@ -233,15 +233,15 @@ class BackupTest {
     }
 
     @Test
-void aNewBackupOfABucketThatMayBeAnOldCopySaysNothingOfRiders() {
-List.of("a", "b").forEach(cluster::powerOff);
-world.runFor(Duration.ofMinutes(1));
-backUp();
+    void aNewBackupOfABucketThatMayBeAnOldCopySaysNothingOfRiders() {
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.runFor(Duration.ofMinutes(1));
+        backUp();
 
-assertThatThrownBy(() -> restore(cluster)).hasMessageContainingAll("old copy", "--none-cut-off");
-}
+        assertThatThrownBy(() -> restore(cluster)).hasMessageContainingAll("old copy", "--none-cut-off");
+    }
 
-private Backup.Result backUp() {
+    private Backup.Result backUp() {
         return world.await(Backup.run(cluster.context, archive, Progress.NONE));
     }
 
