@@ -106,6 +106,7 @@ It ran no real process, model or planted bug, and no fleet of 3,000 boxes.
 | Later: a disowned generation covers the same box's lower ones, in both checkers and `disown.pml` | Agreed | Those tenures had ended. Deadlines can only start earlier. |
 | Later: `BystandersUndisturbed` asks the acting agent whether a slot is open, after an upgrade | As strict | The retired agent's copy never closes. The closing must still be lawful. |
 | Later: `seats.pml` counts a newcomer that never knew its seat, if the former holder has withdrawn too | As strict | The rule changed, and the assertion is now made of every set of withdrawals. `BeatingBoxLives` follows it. |
+| Later: `BystandersUndisturbed` judges a move only as it begins; `UpgradeInPlaceTest`'s death after an upgrade is retimed | As strict | It must be the very same move. The test keeps its 15 s, and by its author's run now fails without its fix. |
 | `DeafHeirTest`: an heir that cannot read the roster is passed over | Agreed | With an edge it hears of the seal, and must serve. |
 | `RideOutTest`, `07-rides-on-one-witness`, `quorum.pml` | As strict | A ride needs a majority. Each of the two quorums has a variant that must fail. |
 | `VOUCH_ANY_BEAT`; `WitnessQuorumTest`'s blip | As strict | Both still demand a withdrawal. |
@@ -117,3 +118,12 @@ It ran no real process, model or planted bug, and no fleet of 3,000 boxes.
 | `FullPagesTest`, `ProbeTest`, `RefusedWritesTest`, F131's script | Gone with the feature | `GrowingCatalogTest`, `KeepAliveTest` and `WorkingTimeTest` hold what is left. |
 | Undeclared: a simulated scenario of over 3,000 boxes starts in waves, after its edges | An easier start | No earlier scenario is that large. It shows nothing of such a fleet's cold start. |
 | The promises: a lost binding is found "in about" 10 s, not "within"; a box rides on most of its witnesses, not all | Agreed | Both are weaker. The first is quicker in a large fleet, and rides are now bounded. |
+
+### Written by that reader, and so for another to check
+
+Both were wrong once a warden moves an app. `PlantedFaultsTest` has made-up records for them; no real record with such a move was judged.
+
+| drill checker | was | now |
+|---|---|---|
+| `one_owner_at_a_time` | Only a command may write to another's binding, and not its owner's part. | An edge may too. So may a box, if the binding then has orders, and its edits of definitions are the same. |
+| `only_the_owner_answers` | A hostname has one slot and offset for the whole run. | It has those that the catalog's stored head gave it when it was asked. The figures still use one slot. |

@@ -14,8 +14,8 @@ import lamplighter.drill.record.StoreWrite;
 
 /**
  * A binding changes hands only after its owner has released it or been sealed. Only a box's own write makes it the
- * owner, and no other box writes to a binding while that lasts. An operator then only adds orders and edits of
- * definitions, or lifts the ceiling.
+ * owner, and nobody else changes its part while that lasts. A command or an edge only adds orders and edits of
+ * definitions, or lifts the ceiling. Another box only gives orders, as it does to move an app.
  */
 final class OneOwnerAtATime extends Checker {
     /** The hash of each binding's {@link StoreWrite#ownersPart}. */
@@ -48,7 +48,13 @@ final class OneOwnerAtATime extends Checker {
                     binding.box(),
                     binding.incarnation());
         } else if (last != null && !last.isReleased()) {
-            boolean operatorsOrder = onlyOrders && write.role().equals("cli");
+            boolean operatorsOrder = onlyOrders
+                    && switch (write.role()) {
+                        case "cli", "edge" -> true;
+                        case "box" ->
+                            write.hasOrders() && write.definitionEdits().equals(editsBefore);
+                        default -> false;
+                    };
             boolean releasesTheDead = !binding.owned() && last.owner().isSealed();
             require(
                     write.isBy(last.owner().box()) || operatorsOrder || releasesTheDead,

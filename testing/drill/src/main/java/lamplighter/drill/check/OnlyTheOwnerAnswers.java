@@ -1,5 +1,6 @@
 package lamplighter.drill.check;
 
+import lamplighter.drill.history.AppGenerations.Stay;
 import lamplighter.drill.history.OwnershipHistory;
 import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
@@ -10,7 +11,8 @@ import lamplighter.drill.record.Note;
 
 /**
  * No request is given to the wrong box. Every answer comes from the hostname's app, on a box and at the generation of a tenure
- * that the store had acknowledged and that had not ended when the request was sent. So does what a box says it would serve.
+ * that the store had acknowledged and that had not ended when the request was sent. The app was then in that slot.
+ * The same holds of what a box says it would serve.
  */
 final class OnlyTheOwnerAnswers extends Checker {
     OnlyTheOwnerAnswers(Run run, OwnershipHistory history) {
@@ -46,28 +48,35 @@ final class OnlyTheOwnerAnswers extends Checker {
             return; // Added in the run's last moments, or not by this drill.
         }
         long tolerance = run.setup().clockTolerance();
+        var about = new Span(asked.from() - tolerance, asked.to() + tolerance);
         for (Tenure tenure : history.tenuresOf(slot)) {
-            if (!tenure.owner().box().equals(box)) {
-                continue;
-            }
-            Span allowed = tenure.mayServe();
-            boolean inTime = allowed.overlaps(asked.from() - tolerance, asked.to() + tolerance);
-            if (inTime && tenure.nextClaimAt() > asked.to()) {
+            if (tenure.owner().box().equals(box)
+                    && tenure.mayServe().overlaps(about.from(), about.to())
+                    && tenure.nextClaimAt() > asked.to()) {
                 history.generations().answered(hostname, tenure, generation);
             }
-            if (history.generations().of(hostname, tenure) == generation) {
-                require(
-                        inTime,
-                        asked.to(),
-                        "%s %s %s at generation %d when asked at %.3f s, but owned it only from %.3f s to %.3f s",
-                        box,
-                        verb,
-                        hostname,
-                        generation,
-                        run.second(asked.from()),
-                        run.second(allowed.from()),
-                        run.second(Math.min(allowed.to(), run.end())));
-                return;
+        }
+        for (Stay stay : history.generations().staysOf(hostname, slot)) {
+            for (Tenure tenure : history.tenuresOf(stay.slot())) {
+                var allowed = new Span(
+                        Math.max(tenure.mayServe().from(), stay.during().from()),
+                        Math.min(tenure.mayServe().to(), stay.during().to()));
+                if (tenure.owner().box().equals(box)
+                        && stay.generationIn(tenure) == generation
+                        && allowed.from() <= allowed.to()) {
+                    require(
+                            allowed.overlaps(about.from(), about.to()),
+                            asked.to(),
+                            "%s %s %s at generation %d when asked at %.3f s, but owned it only from %.3f s to %.3f s",
+                            box,
+                            verb,
+                            hostname,
+                            generation,
+                            run.second(asked.from()),
+                            run.second(allowed.from()),
+                            run.second(Math.min(allowed.to(), run.end())));
+                    return;
+                }
             }
         }
         require(

@@ -27,7 +27,7 @@ public final class OwnershipHistory {
         } else if (binding != null) {
             apply(write, binding);
         } else if (catalog != null) {
-            generations.apply(catalog);
+            generations.apply(catalog, write.at());
         } else if (write.applied() && write.isRoster()) {
             stillInRoster.removeIf(dead -> {
                 boolean left = write.dropsFromRoster(dead.lastBeat().incarnation());

@@ -33,7 +33,7 @@ public record StoreWrite(
     private static final Pattern STATE_PAGE = Pattern.compile("(?:.*/)?state/(\\d{1,9})/([^/]+)");
 
     /** A line of the catalog's log: name, status, id, slot, offset and more. */
-    private static final Pattern APP_ROW = Pattern.compile("(\\S+) [^!\\s]+ [0-9a-f]{32} \\d+ (-?\\d+) .*");
+    private static final Pattern APP_ROW = Pattern.compile("(\\S+) [^!\\s]+ [0-9a-f]{32} (\\d+) (-?\\d+) .*");
 
     /** A stored heartbeat. */
     public record Beat(
@@ -59,10 +59,12 @@ public record StoreWrite(
     /**
      * A stored head of the catalog.
      *
-     * @param offsets of the apps whose rows are in the head itself
+     * @param places of the apps whose rows are in the head itself
      * @param showsAll whether all the rows that this version wrote are among those; the rest went straight into pages
      */
-    public record CatalogHead(long mark, Map<String, Long> offsets, boolean showsAll) {}
+    public record CatalogHead(long mark, Map<String, AppPlace> places, boolean showsAll) {}
+
+    public record AppPlace(int slot, long offset) {}
 
     /** Null for a line that a crash of the store cut short. */
     public static @Nullable StoreWrite parse(String line, long storeClockAhead) {
@@ -172,6 +174,10 @@ public record StoreWrite(
         return part.without(List.of("orders", "ceiling", "sequence", "write", "checksum"));
     }
 
+    public boolean hasOrders() {
+        return !body.path("orders").isEmpty();
+    }
+
     /** Of a stored binding, the changes to definitions that its owner has yet to fold into pages. */
     public List<JsonNode> definitionEdits() {
         return body.at("/state/edits").valueStream().toList();
@@ -198,15 +204,16 @@ public record StoreWrite(
         if (!applied() || !("/" + key).endsWith("/catalog/head") || !body.has("mark")) {
             return null;
         }
-        var offsets = new HashMap<String, Long>();
+        var places = new HashMap<String, AppPlace>();
         body.path("log")
                 .valueStream()
                 .map(row -> APP_ROW.matcher(row.asText()))
                 .filter(Matcher::matches)
-                .forEach(app -> offsets.put(app.group(1), Long.parseLong(app.group(2))));
+                .forEach(app -> places.put(
+                        app.group(1), new AppPlace(Integer.parseInt(app.group(2)), Long.parseLong(app.group(3)))));
         return new CatalogHead(
                 body.path("mark").asLong(),
-                offsets,
+                places,
                 body.path("since").asLong() < body.path("version").asLong());
     }
 

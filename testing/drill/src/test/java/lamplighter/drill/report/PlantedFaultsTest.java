@@ -133,6 +133,41 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void anotherBoxOrAnEdgeDoesMoreThanGiveOrders() throws IOException {
+        for (String writer : List.of("box/b", "edge/edge")) {
+            assertThat(brokenBy(ofQuiet().bind(5, writer, "a", 1).holding("{'orders': [{}]}")))
+                    .isEmpty();
+            assertThat(brokenBy(ofQuiet().bind(5, writer, "a", 1).holding("{'orders': [{}], 'state': {}}")))
+                    .containsExactly("one_owner_at_a_time");
+        }
+        for (Story story : List.of(
+                ofQuiet().bind(5, "box/b", "a", 1),
+                ofQuiet().bind(5, "guard/b", "a", 1).holding("{'orders': [{}]}"),
+                ofQuiet()
+                        .claim(4, "a", 1)
+                        .holding("{'state': {}}")
+                        .bind(5, "box/b", "a", 1)
+                        .holding("{'orders': [{}], 'state': {'edits': [1]}}"))) {
+            assertThat(brokenBy(story)).containsExactly("one_owner_at_a_time");
+        }
+    }
+
+    @Test
+    void aMovedAppAnswersFromTheWrongSlotOrAtTheWrongOffset() throws IOException {
+        assertThat(brokenBy(moved().get(5, "a", 1, 0).get(20, "b", 51, 0))).isEmpty();
+        assertThat(brokenBy(moved().note(new Note.Slots(Map.of(SHOP, 1))).get(5, "a", 1, 0)))
+                .isEmpty();
+        for (Story story : List.of(
+                moved().get(20, "a", 1, 0),
+                moved().get(20, "a", 51, 0),
+                moved().get(5, "a", 51, 0),
+                moved().get(5, "b", 51, 0),
+                moved().get(20, "b", 1, 0))) {
+            assertThat(brokenBy(story)).containsExactly("only_the_owner_answers");
+        }
+    }
+
+    @Test
     void anOperatorDropsAnEditOfADefinition() throws IOException {
         Supplier<Story> edited = () -> ofQuiet().bind(4, "box/a", "a", 1).holding("{'state': {'edits': [1]}}");
         assertThat(brokenBy(edited.get().bind(5, "cli/x", "a", 1).holding("{'state': {'edits': [1, 2]}}")))
@@ -361,6 +396,19 @@ class PlantedFaultsTest {
         return story.put(-6, "catalog/head")
                 .holding("{'version': 2, 'since': 1, 'mark': 50, 'log': ['%s n %s 0 50 2']}"
                         .formatted(SHOP, "f".repeat(32)));
+    }
+
+    /** At 11 s the shop arrives in slot 1, which box b holds. */
+    private static Story moved() {
+        String head =
+                "{'version': 3, 'since': 1, 'mark': 50, 'log': ['" + SHOP + " STATUS " + "f".repeat(32) + " PLACE 3']}";
+        return ofQuiet()
+                .claim(-5, "b", 1)
+                .with("key", "apps/1")
+                .put(10, "catalog/head")
+                .holding(head.replace("STATUS", ">moving").replace("PLACE", "0 0"))
+                .put(11, "catalog/head")
+                .holding(head.replace("STATUS", ">moved").replace("PLACE", "1 50"));
     }
 
     private static Story imported() {
