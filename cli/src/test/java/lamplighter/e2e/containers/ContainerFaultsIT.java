@@ -16,12 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -90,11 +87,13 @@ class ContainerFaultsIT {
 
     @AfterEach
     void checkAndStopFleet() throws Exception {
-try { noCopiesOverlappedAndTheCountIsIntact(); } finally {
-        for (AutoCloseable part : opened) {
-            part.close();
+        try {
+            noCopiesOverlappedAndTheCountIsIntact();
+        } finally {
+            for (AutoCloseable part : opened) {
+                part.close();
+            }
         }
-}
     }
 
     @Test
