@@ -85,7 +85,7 @@ It ran no real process, model or planted bug, and no fleet of 3,000 boxes.
 
 | test or check | what it let through | now |
 |---|---|---|
-| `DeadlinesTest.aFleetThatHasOutgrown…` set `rebalance=off` at 4,000 boxes, for `witness=on` at 3,000. Undeclared. | A regression: with 2,500 to 3,000 boxes and 8,192 slots, the default budget refuses `witness=on`. Its longer grace makes the sum 45.4 and 61.9 s at 3,000. | Open at this reading; in `KnownGapsTest` |
+| `DeadlinesTest.aFleetThatHasOutgrown…` set `rebalance=off` at 4,000 boxes, for `witness=on` at 3,000. Undeclared. | A regression: with 2,500 to 3,000 boxes and 8,192 slots, the default budget refuses `witness=on`. Its longer grace makes the sum 45.4 and 61.9 s at 3,000. | Since fixed: the grace no longer grows with witnesses, whose boxes retry as fast as any |
 | The promises lost their lines for K20 and K21. Undeclared. | K20 is fixed only in part. A fleet that has grown, or was converted, can still have too many slots. | Both are back. |
 | K25's and F250's failing tests became passing ones, with a ride of 35 s. | With `ride-out=on` both gaps remain. | The failing tests are back beside them. |
 | `BystandersUndisturbed`, on a box that cannot write bindings | It could close any of those slots at any later time. | The excuse ends for open slots once its beat says that it can write. |

@@ -65,11 +65,12 @@ public record Timings(Settings settings, int boxes) {
 
     /** The lease that a box states while the bucket is well. */
     public Duration lease() {
+        return settings.witness() && settings.leaseMillis() == 0 ? LONGEST_LEASE : unwitnessedLease();
+    }
+
+    private Duration unwitnessedLease() {
         if (settings.leaseMillis() != 0) {
             return Duration.ofMillis(settings.leaseMillis());
-        }
-        if (settings.witness()) {
-            return LONGEST_LEASE;
         }
         return Spans.min(LONGEST_USUAL_PERIOD, affordablePeriod()).plus(slack());
     }
@@ -163,7 +164,7 @@ public record Timings(Settings settings, int boxes) {
 
     /** How long the bucket must have worked since a beat fell due, for every live box to have got one through. */
     public Duration grace() {
-        return Spans.min(Spans.times(lease(), 0.4), longestGrace());
+        return Spans.min(Spans.times(unwitnessedLease(), 0.4), longestGrace());
     }
 
     Duration longestGrace() {

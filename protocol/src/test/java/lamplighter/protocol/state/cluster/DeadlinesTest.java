@@ -87,6 +87,13 @@ class DeadlinesTest {
     }
 
     @Test
+    void threeThousandBoxesMayTurnWitnessesOn() {
+        assertThat(of(Settings.DEFAULT.withWitness(true), 3000, SLOTS)
+                        .missesMoreThan(of(Settings.DEFAULT, 3000, SLOTS)))
+                .isFalse();
+    }
+
+    @Test
     void aFleetThatHasOutgrownItsBudgetMayStillBeTuned() {
         Deadlines grown = of(Settings.DEFAULT, 4000, SLOTS);
 

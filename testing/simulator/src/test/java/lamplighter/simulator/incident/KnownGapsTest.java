@@ -10,10 +10,7 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.beat.Beat;
-import lamplighter.protocol.state.catalog.CatalogHead;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Settings;
-import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -82,15 +79,6 @@ class KnownGapsTest extends Incident {
         box.start();
 
         runWatchedBy("DeathKnownIn45", 30);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K20-third-of-3000-boxes.md", withExceptions = Gap.class)
-    void threeThousandBoxesMayTurnWitnessesOn() {
-        var plain = new Deadlines(new Timings(Settings.DEFAULT, 3000), CatalogHead.DEFAULT_SLOTS);
-        var witnessed = new Deadlines(new Timings(WITNESSED, 3000), CatalogHead.DEFAULT_SLOTS);
-
-        demand(!witnessed.missesMoreThan(plain), "witness=on is accepted");
     }
 
     @Test
