@@ -26,4 +26,3 @@ which made the work later, and so brought more of them in.
 At 600 boxes, with all but the last in rank dying after such a spell, twelve draws were known in 19 to 29 s and rebound in 35 to 40 s. `StandInTest` keeps one.
 
 **Tests.** `DeadlinesTest.theWorstCaseOfThreeThousandBoxesFitsTheDeadlines` checks the sum. `JAVA_TOOL_OPTIONS=-Dwide bin/test StrainedBucketTest` has the full size.
-With witnesses the grace is longer and the sum does not fit, so `cluster set witness=on` is refused at that size: `threeThousandBoxesMayTurnWitnessesOn` in `KnownGapsTest`, expected to fail.
