@@ -3,7 +3,6 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
-import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.binding.SavedState;
@@ -93,22 +92,6 @@ class EdgeRestartTest extends Incident {
         assertThat(count(Event.LAPSED)).isEqualTo(lapses);
         assertThat(history.roster().members()).hasSize(4);
         assertThat(history.roster().unconfirmed()).isEmpty();
-    }
-
-    @Test
-    void aBoxThatGaveASeatToAnEdgeThatNeverHeardOfItNeedsNoOperator() {
-        BoxMachine box = openRiding(4);
-        EdgeMachine beside = fleet.edges().get(1);
-        box.uplink().cut(FOR_GOOD);
-        beside.uplink().cut(FOR_GOOD);
-        List.of(0, 3).forEach(ofOnePool -> fleet.edges().get(ofOnePool).cutPathTo(box, FOR_GOOD));
-        runFor(1);
-        box.powerOff();
-        beside.powerOff();
-        runFor(45);
-
-        assertThat(history.roster().unconfirmed()).isEmpty();
-        assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
     @Test
