@@ -19,14 +19,20 @@ import lamplighter.protocol.state.roster.Member;
  * slot that serves is kept: one wrong policy on the bucket must not darken the fleet (rule 20).
  */
 final class AblePeers {
-    /** A box looks for peers once it has been stuck for this long, and believes one for as long. A new policy takes time to spread. */
+    /** A box believes peers once it has been stuck for this long, and each for as long. A new policy takes time to spread. */
     private static final Duration SPAN = Duration.ofSeconds(10);
+
+    /** So does the end of a fault that all shared. The box must stay stuck for this long after a peer has passed. */
+    private static final Duration TO_CATCH_UP = SPAN.dividedBy(2);
 
     private static final Set<BoxState> NO_BETTER = Set.of(BoxState.UNREACHABLE, BoxState.DRAINING, BoxState.EVICTED);
 
+    /** A spell in which able peers have been found, with no gap of a whole span. */
+    private record Sightings(LocalTick first, LocalTick last) {}
+
     private final OwnershipContext ownership;
     private final Context context;
-    private final Map<Constraint, LocalTick> foundAt = new HashMap<>();
+    private final Map<Constraint, Sightings> sightings = new HashMap<>();
     private LocalTick unstuckAt;
 
     AblePeers(OwnershipContext ownership) {
@@ -37,15 +43,14 @@ final class AblePeers {
 
     /** Whether this box is stuck, and one on which the slot's apps may run is not. */
     boolean couldTake(int slot) {
-        return !foundAt.isEmpty() && isFound(constraintOf(slot), SPAN);
+        return !sightings.isEmpty() && isFound(constraintOf(slot), SPAN);
     }
 
     /** At each beat. */
     void review(boolean stuck, Stream<Integer> held) {
         if (!stuck) {
             unstuckAt = context.now();
-            foundAt.clear();
-        } else if (context.elapsed(unstuckAt, SPAN)) {
+            sightings.clear(); } else {
             held.map(this::constraintOf)
                     .distinct()
                     .filter(constraint -> !isFound(constraint, SPAN.dividedBy(2)))
@@ -54,7 +59,14 @@ final class AblePeers {
     }
 
     private boolean isFound(Constraint constraint, Duration within) {
-        return !context.elapsed(foundAt.getOrDefault(constraint, LocalTick.LONG_AGO), within);
+        Sightings seen = sightings.get(constraint);
+        return seen != null && !context.elapsed(seen.last(), within)
+                && !seen.last().isBefore(unstuckAt.plus(SPAN).orLater(seen.first().plus(TO_CATCH_UP)));
+    }
+
+    private void found(Constraint constraint, LocalTick at) {
+        sightings.merge(constraint, new Sightings(at, at), (seen, afresh) ->
+                seen.last().plus(SPAN).isBefore(at) ? afresh : new Sightings(seen.first(), seen.last().orLater(at)));
     }
 
     private Constraint constraintOf(int slot) {
@@ -79,7 +91,7 @@ final class AblePeers {
                         .filter(beat -> beat.load().provesAccess()
                                 && beat.verdict() == null
                                 && found.now().since(found.modified()).compareTo(beat.lease()) < 0)
-                        .ifPresent(_ -> foundAt.put(constraint, asked));
+                        .ifPresent(_ -> found(constraint, asked));
             }
         });
     }

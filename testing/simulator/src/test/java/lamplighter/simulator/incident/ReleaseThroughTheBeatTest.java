@@ -132,6 +132,20 @@ class ReleaseThroughTheBeatTest extends Incident {
         assertThat(count(Event.DISOWNED)).isZero();
     }
 
+    /** The mended policy reaches the owner last. */
+    @Test
+    void whenAFaultThatAllSharedEndsNoneGivesUpASlot() {
+        open(3, 1);
+        BoxMachine last = owner();
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, seconds(box == last ? 62.5 : 60)));
+        post();
+        runUntil(() -> history.roster().members().stream().allMatch(Member::isStuck));
+
+        runFor(80);
+
+        assertThat(shop().generation()).isEqualTo(firstGeneration);
+    }
+
     @Test
     void whenMostOfEveryBoxsWritesFailNoneOffersItselfAsBetter() {
         open(12, 1, SLOTS, lease(20));
