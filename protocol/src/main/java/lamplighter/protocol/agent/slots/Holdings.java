@@ -122,7 +122,7 @@ public final class Holdings {
         pageUpkeep = new PageUpkeep(ownership, this::isSettled);
         startReport = new StartReport(context, host::beatSoon);
         preparation = new Preparation(ownership);
-        trials = new Trials(context);
+        trials = new Trials(ownership);
         startGate = new StartGate(ownership, mover);
 
         access = new BindingAccess(ownership, host::beatSoon);

@@ -1,5 +1,7 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.simulator.fleet.EdgeMachine;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -137,6 +139,32 @@ class HarmfulAppTest extends Incident {
         runFor(3);
 
         assertThat(answers).allMatch(answer -> answer.getNow(null) instanceof Answer.Served);
+    }
+
+    /** Or it would be blamed for a death in its turn, or be cleared by it, without having run. */
+    @Test
+    void aSuspectRunsInItsTurnThoughItsVisitorHasGivenUp() {
+        openFleet(4, 5, 1);
+        for (int death = 0; death < 2; death++) {
+            BoxMachine box = owner();
+            box.powerOff();
+            runUntilShopLeaves(box);
+            runFor(0.5);
+        }
+        for (int app = 0; app < apps; app++) {
+            var _ = send(SimulatedFleet.hostname(app), false);
+        }
+        runFor(1);
+        fleet.edges().forEach(EdgeMachine::kill);
+        assertThat(owner().agent().apps().awake()).hasSizeLessThan(apps);
+
+        var ran = new HashSet<String>();
+        for (int second = 0; second < 40; second++) {
+            owner().agent().apps().awake().forEach(run -> ran.add(run.app().name()));
+            runFor(1);
+        }
+
+        assertThat(ran).hasSize(apps);
     }
 
     @Test
