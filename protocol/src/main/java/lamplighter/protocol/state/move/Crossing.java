@@ -96,7 +96,10 @@ public final class Crossing implements Bucket {
             String key, @Nullable ETag known, GetResult old, GetResult.Missing missing, Consumer<GetResult> reply) {
         Runnable answer = () -> ifUnderWay(
                 reply::accept,
-                () -> reply.accept(old instanceof GetResult.Found found ? show(found, known, missing.now()) : missing),
+                () -> reply.accept(
+                        old instanceof GetResult.Found found && !Frozen.isProbe(found)
+                                ? show(found, known, missing.now())
+                                : missing),
                 () -> target.get(key, known, reply));
         switch (old) {
             case Failure failure -> reply.accept(failure);
@@ -185,6 +188,8 @@ public final class Crossing implements Bucket {
                     Frozen.newborn(write.body()).inSource(key, null), reply::accept, () -> target.put(write, reply));
         } else if (found == null) {
             refuse.run();
+        } else if (write.replaces() == null && Frozen.isProbe(found)) {
+            source.delete(key, found.tag(), _ -> reply.accept(RACED));
         } else if (write.replaces() == null) {
             // It may be an earlier copy of this very write, which the caller will read back and count on.
             freeze(key, found, reply::accept, () -> copy(key, found, reply::accept, refuse));
@@ -270,6 +275,8 @@ public final class Crossing implements Bucket {
                         () -> {
                             if (found == null) {
                                 confirmMissing(key, failed, () -> carried.accept(false));
+                            } else if (Frozen.isProbe(found)) {
+                                source.delete(key, found.tag(), _ -> carried.accept(false));
                             } else {
                                 boolean written = Frozen.versionIn(found).tag() != null;
                                 freeze(

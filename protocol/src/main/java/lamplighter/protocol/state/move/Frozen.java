@@ -38,6 +38,13 @@ public record Frozen(@Nullable ETag tag, StoreTime stamp, byte[] body) {
         return new Frozen(null, new StoreTime(0), body);
     }
 
+    /** An empty newborn only tested whether its key was free. It stays behind if its create was not answered. */
+    static boolean isProbe(GetResult.Found found) {
+        return decode(found.body())
+                .filter(frozen -> frozen.tag == null && frozen.body.length == 0)
+                .isPresent();
+    }
+
     public static boolean isOne(byte[] stored) {
         return stored.length > BEGINNING.length
                 && Arrays.equals(stored, 0, BEGINNING.length, BEGINNING, 0, BEGINNING.length);
