@@ -134,7 +134,7 @@ final class UnaskedWakes {
         if (sleeper.route == null || !(isTime || turnsOn)) {
             return;
         }
-        HeldApp app = holding.keep(sleeper.app);
+        HeldApp app = holding.keep(sleeper.route.app());
         if (holding.admit(sleeper.route) != null) {
             ownership.apps().wake(app, WORTH);
             sleeper.isOn = true;
@@ -209,7 +209,7 @@ final class UnaskedWakes {
         long generation = row.generation(holding.generation(), holding.binding().claims());
         return new Route(
                 "",
-                app,
+                row.ref(),
                 holding.slot(),
                 holding.generation(),
                 generation,

@@ -118,11 +118,16 @@ public final class Catalog {
         return AppRow.among(named(name));
     }
 
-    /** The app, if it is in that slot. Needs that slot. */
+    /** The app with that id, if it is in that slot. A recovery may have given it another name. Needs that slot. */
     public @Nullable AppRow appIn(int slot, AppRef app) {
         AppRow found = AppRow.among(
                 rowsAt(Range.positionOf(Range.groupOf(Range.ofSlot(slot).from()), app.name()), app.name()));
-        return found != null && found.id().equals(app.id()) && found.slot() == slot ? found : null;
+        return found != null && found.id().equals(app.id()) && found.slot() == slot
+                ? found
+                : AppRow.among(rowsIn(Range.ofSlot(slot))
+                        .filter(row ->
+                                row instanceof AppRow other && other.id().equals(app.id()) && other.slot() == slot)
+                        .toList());
     }
 
     /** The hostnames whose requests must stop reaching that app. Needs its slot. */

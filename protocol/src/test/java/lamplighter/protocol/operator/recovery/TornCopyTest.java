@@ -17,6 +17,8 @@ import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.apps.AppDefinitions;
+import lamplighter.protocol.operator.apps.Sealer;
 import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.operator.hosts.Permits;
@@ -53,6 +55,21 @@ class TornCopyTest {
 
         assertThat(cluster.routed(SHOP).app().slot()).isZero();
         assertThat(cluster.state(SHOP)).isNull();
+    }
+
+    @Test
+    void anAlwaysOnAppIsWokenUnderTheNameThatRecoveryGaveIt() {
+        Runnable olderCatalog = catalog();
+        deleteShop();
+        cluster.add("another.example", SHOP);
+        world.await(
+                new AppDefinitions(cluster.context, cluster.changes, Sealer.NONE).set(SHOP, Map.of("always-on", "on")));
+        AppId id = cluster.routed("another.example").app().id();
+
+        recoverFrom(olderCatalog);
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.woken).extracting(TestCluster.Wake::app).contains("recovered-" + id);
     }
 
     @Test
