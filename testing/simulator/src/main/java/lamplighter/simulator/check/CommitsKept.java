@@ -21,8 +21,13 @@ import lamplighter.simulator.store.Uplink;
 final class CommitsKept extends Checker {
     private record Origin(int slot, long generation) {}
 
+    private record Place(AppId app, int slot) {}
+
     private final Map<Long, Origin> origins = new HashMap<>();
     private final Map<AppId, Long> newestLanded = new HashMap<>();
+    /** The newest to land while its slot was open and no recovery had begun. The answer to it may come after a restore. */
+    private final Map<Place, Long> landedInService = new HashMap<>();
+
     private final Set<Long> landed = new HashSet<>();
     private final Set<Long> fenced = new HashSet<>();
 
@@ -43,6 +48,11 @@ final class CommitsKept extends Checker {
         history.states().countsIn(after).forEach((app, count) -> {
             if (count != TrueStates.LOST && landed.add(count)) {
                 newestLanded.merge(app, count, Math::max);
+                if (after.slot() < history.roster().slots()
+                        && history.roster().halt() == null
+                        && fleet.operator().beingRestored() == null) {
+                    landedInService.merge(new Place(app, after.slot()), count, Math::max);
+                }
                 if (!history.harm().toSlot(after.slot())) {
                     checkLanding(app, count, before);
                 }
@@ -66,7 +76,9 @@ final class CommitsKept extends Checker {
                 throw broken(
                         "commit %d of %s was called saved, but never reached the bucket".formatted(count, app.app()));
             }
-            if (slot >= history.roster().slots() && !history.harm().toRoster()) {
+            if (slot >= history.roster().slots()
+                    && !history.harm().toRoster()
+                    && landedInService.getOrDefault(new Place(app.app().id(), slot), 0L) < count) {
                 throw broken("commit %d of %s was called saved in slot %d, which is not open"
                         .formatted(count, app.app(), slot));
             }
