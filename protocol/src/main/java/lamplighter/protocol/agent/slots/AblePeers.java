@@ -50,7 +50,8 @@ final class AblePeers {
     void review(boolean stuck, Stream<Integer> held) {
         if (!stuck) {
             unstuckAt = context.now();
-            sightings.clear(); } else {
+            sightings.clear();
+        } else {
             held.map(this::constraintOf)
                     .distinct()
                     .filter(constraint -> !isFound(constraint, SPAN.dividedBy(2)))
@@ -60,13 +61,19 @@ final class AblePeers {
 
     private boolean isFound(Constraint constraint, Duration within) {
         Sightings seen = sightings.get(constraint);
-        return seen != null && !context.elapsed(seen.last(), within)
-                && !seen.last().isBefore(unstuckAt.plus(SPAN).orLater(seen.first().plus(TO_CATCH_UP)));
+        return seen != null
+                && !context.elapsed(seen.last(), within)
+                && !seen.last()
+                        .isBefore(unstuckAt.plus(SPAN).orLater(seen.first().plus(TO_CATCH_UP)));
     }
 
     private void found(Constraint constraint, LocalTick at) {
-        sightings.merge(constraint, new Sightings(at, at), (seen, afresh) ->
-                seen.last().plus(SPAN).isBefore(at) ? afresh : new Sightings(seen.first(), seen.last().orLater(at)));
+        sightings.merge(
+                constraint,
+                new Sightings(at, at),
+                (seen, afresh) -> seen.last().plus(SPAN).isBefore(at)
+                        ? afresh
+                        : new Sightings(seen.first(), seen.last().orLater(at)));
     }
 
     private Constraint constraintOf(int slot) {

@@ -1,5 +1,6 @@
 package lamplighter.protocol.agent.slots;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
@@ -30,6 +32,9 @@ final class HeldDefinitions {
 
     /** Those that may be stored already, and so call for no write of their own. */
     private final Set<DefinitionEdit> unchecked = new HashSet<>();
+
+    /** The versions whose deploys have succeeded, for as long as the bucket may not say so. Any thread may read it. */
+    private final Map<Order.Deploy, Definition> applied = new ConcurrentHashMap<>();
 
     private List<DefinitionEdit> beingWritten = List.of();
 
@@ -68,8 +73,19 @@ final class HeldDefinitions {
                     .deploy(
                             app,
                             attempt.definition(),
-                            failure -> ownership.context().scheduler().execute(() -> ended(order, failure, done)));
+                            failure -> ownership
+                                    .context()
+                                    .scheduler()
+                                    .execute(() -> ended(order, attempt.definition(), failure, done)));
         });
+    }
+
+    /** What the app must start as, whatever is stored. Apps forget it if their slot closes and opens again. Any thread may ask. */
+    Optional<Definition> justDeployed(AppId app) {
+        return applied.entrySet().stream()
+                .filter(deploy -> deploy.getKey().app().id().equals(app))
+                .map(Map.Entry::getValue)
+                .max(Comparator.comparingLong(Definition::version));
     }
 
     boolean hasVerdict(Order.Deploy order) {
@@ -99,6 +115,7 @@ final class HeldDefinitions {
         beingWritten = List.copyOf(served);
         beingWritten.forEach(next::edit);
         verdicts.keySet().retainAll(holding.binding().orders());
+        applied.keySet().retainAll(verdicts.keySet());
         holding.binding().orders().stream()
                 .filter(verdicts::containsKey)
                 .map(verdicts::get)
@@ -112,8 +129,11 @@ final class HeldDefinitions {
     }
 
     /** A run that was stopped for a move has not failed. The write that lets the app go says that it was interrupted. */
-    private void ended(Order.Deploy order, Optional<String> failure, Runnable done) {
+    private void ended(Order.Deploy order, Definition tried, Optional<String> failure, Runnable done) {
         if (failure.isEmpty()) {
+            if (!hasVerdict(order)) {
+                applied.put(order, tried);
+            }
             decide(order, Versions.Ending.APPLIED, null, done);
         } else if (mayGoOn(order)) {
             decide(order, Versions.Ending.FAILED, failure.get(), done);

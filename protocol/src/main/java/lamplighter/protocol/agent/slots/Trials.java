@@ -65,12 +65,14 @@ final class Trials {
     }
 
     private final OwnershipContext ownership;
- private final Context context;
+    private final Context context;
     private final Map<HeldApp, Suspect> waiting = new LinkedHashMap<>();
     private final Map<HeldApp, Suspect> onTrial = new LinkedHashMap<>();
     private boolean ticking;
 
-    Trials(OwnershipContext ownership) { this.ownership = ownership; this.context = ownership.context();
+    Trials(OwnershipContext ownership) {
+        this.ownership = ownership;
+        this.context = ownership.context();
     }
 
     /** Runs the task once the app may start, or has been held back or has left. */
@@ -133,8 +135,8 @@ final class Trials {
                     && suspect.calledAt != null
                     && (unwritten.isEmpty() || context.elapsed(suspect.calledAt, WRITTEN_WITHIN))) {
                 suspect.runsFrom = context.now().plus(SLOW_START);
- // Its visitors may have given up, and a turn says nothing of an app that sleeps through it.
- ownership.apps().wake(suspect.app, 0);
+                // Its visitors may have given up, and a turn says nothing of an app that sleeps through it.
+                ownership.apps().wake(suspect.app, 0);
                 suspect.start();
             }
         }

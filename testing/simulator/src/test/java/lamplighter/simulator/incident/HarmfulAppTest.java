@@ -1,7 +1,5 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.simulator.fleet.EdgeMachine;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
+import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.Release;

@@ -137,7 +137,8 @@ class ReleaseThroughTheBeatTest extends Incident {
     void whenAFaultThatAllSharedEndsNoneGivesUpASlot() {
         open(3, 1);
         BoxMachine last = owner();
-        fleet.boxes().forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, seconds(box == last ? 62.5 : 60)));
+        fleet.boxes()
+                .forEach(box -> box.uplink().delayRequests("put apps/", FOR_GOOD, seconds(box == last ? 62.5 : 60)));
         post();
         runUntil(() -> history.roster().members().stream().allMatch(Member::isStuck));
 
