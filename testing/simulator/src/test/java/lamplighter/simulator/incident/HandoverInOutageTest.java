@@ -3,10 +3,12 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,22 @@ class HandoverInOutageTest extends Incident {
 
         cutTheBucket();
         isServedThroughTheOutageAndThenMoves();
+    }
+
+    @Test
+    void aSlotThatOpensAgainRunsWhatWasDeployedThoughThatIsNotStoredYet() {
+        get(); fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("env.A", "1")));
+        runUntil(() -> box.agent().apps().awake().stream()
+                .anyMatch(run -> run.definition().version() == 1));
+        box.uplink().delayRequests("put apps/", OUTAGE, OUTAGE); runFor(0.2); fleet.operator().drain(box.name());
+        runUntil(() -> !serves(box));
+        cutTheBucket();
+        runUntil(() -> serves(box));
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(box.agent().apps().awake())
+                .extracting(run -> run.definition().version())
+                .containsExactly(1L);
     }
 
     @Test
