@@ -18,6 +18,7 @@ import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.Suspicion;
+import lamplighter.protocol.state.cluster.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,9 @@ final class Inquest {
      * what is asked for at once here.
      */
     boolean ranAtLastDeath(AppId app, LocalTick wantedAt) {
-        return ages.containsKey(app) || stored().among().contains(app) || (beatIsLost && isAtOnce(wantedAt));
+        return ages.containsKey(app)
+                || stored().among().contains(app)
+                || (beatIsLost && followsTheDeath() && isAtOnce(wantedAt));
     }
 
     /** A box that died straight after its claim may have run more than its beat says. That is reason for a turn, and no evidence. */
@@ -165,6 +168,13 @@ final class Inquest {
                     holding.proceed();
                     ownership.context().after(Suspicion.FIRST_HOLD, holding::proceed);
                 });
+    }
+
+    /** After a later handover the beat has usually been collected, and what is asked for says nothing of that time. */
+    private boolean followsTheDeath() {
+        List<DeathChain.Death> deaths = stored().chain().deaths();
+        return !deaths.isEmpty()
+                && holding.binding().since().since(deaths.getLast().at()).compareTo(Timings.LONGEST_LEASE) <= 0;
     }
 
     private boolean isAtOnce(LocalTick wantedAt) {

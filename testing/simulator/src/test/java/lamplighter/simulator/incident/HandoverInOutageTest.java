@@ -59,10 +59,13 @@ class HandoverInOutageTest extends Incident {
 
     @Test
     void aSlotThatOpensAgainRunsWhatWasDeployedThoughThatIsNotStoredYet() {
-        get(); fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("env.A", "1")));
+        get();
+        fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("env.A", "1")));
         runUntil(() -> box.agent().apps().awake().stream()
                 .anyMatch(run -> run.definition().version() == 1));
-        box.uplink().delayRequests("put apps/", OUTAGE, OUTAGE); runFor(0.2); fleet.operator().drain(box.name());
+        box.uplink().delayRequests("put apps/", OUTAGE, OUTAGE);
+        runFor(0.2);
+        fleet.operator().drain(box.name());
         runUntil(() -> !serves(box));
         cutTheBucket();
         runUntil(() -> serves(box));
