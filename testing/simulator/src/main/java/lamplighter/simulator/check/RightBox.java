@@ -1,5 +1,9 @@
 package lamplighter.simulator.check;
 
+import com.google.common.collect.HashMultimap;
+
+import com.google.common.collect.SetMultimap;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +24,8 @@ import lamplighter.simulator.store.Uplink;
 final class RightBox extends Checker {
     private record Claim(int slot, long generation) {}
 
-    private final Map<Claim, String> claims = new HashMap<>();
+    /** Only a binding that has gone back can give one generation to two. */
+ private final SetMultimap<Claim, String> claims = HashMultimap.create();
 
     RightBox(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -29,8 +34,9 @@ final class RightBox extends Checker {
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
         if (after.owner() != null && after.generation() != before.generation()) {
-            claims.put(
-                    new Claim(after.slot(), after.generation()), after.owner().incarnation());
+            var claim = new Claim(after.slot(), after.generation());
+ if (!history.harm().toSlot(after.slot())) { claims.removeAll(claim); }
+ claims.put(claim, after.owner().incarnation());
         }
     }
 
@@ -38,8 +44,7 @@ final class RightBox extends Checker {
     public void forwarded(EdgeMachine edge, Decision.Forward route) {
         IncarnationHistory life = history.life(route.owner().incarnation());
         if (life == null
-                || !life.incarnation()
-                        .equals(claims.get(new Claim(route.slot(), route.route().slotGeneration())))) {
+                || !claims.containsEntry(new Claim(route.slot(), route.route().slotGeneration()), life.incarnation())) {
             throw broken("%s forwarded %s to %s, which never held slot %d at generation %d"
                     .formatted(
                             edge,
