@@ -1,12 +1,8 @@
 package lamplighter.simulator.check;
 
 import com.google.common.collect.HashMultimap;
-
 import com.google.common.collect.SetMultimap;
-
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.state.binding.Binding;
@@ -25,7 +21,7 @@ final class RightBox extends Checker {
     private record Claim(int slot, long generation) {}
 
     /** Only a binding that has gone back can give one generation to two. */
- private final SetMultimap<Claim, String> claims = HashMultimap.create();
+    private final SetMultimap<Claim, String> claims = HashMultimap.create();
 
     RightBox(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -35,8 +31,10 @@ final class RightBox extends Checker {
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
         if (after.owner() != null && after.generation() != before.generation()) {
             var claim = new Claim(after.slot(), after.generation());
- if (!history.harm().toSlot(after.slot())) { claims.removeAll(claim); }
- claims.put(claim, after.owner().incarnation());
+            if (!history.harm().toSlot(after.slot())) {
+                claims.removeAll(claim);
+            }
+            claims.put(claim, after.owner().incarnation());
         }
     }
 
