@@ -127,3 +127,5 @@ Both were wrong once a warden moves an app. `PlantedFaultsTest` has made-up reco
 |---|---|---|
 | `one_owner_at_a_time` | Only a command may write to another's binding, and not its owner's part. | An edge may too. So may a box, if the binding then has orders, and its edits of definitions are the same. |
 | `only_the_owner_answers` | A hostname has one slot and offset for the whole run. | It has those that the catalog's stored head gave it when it was asked. The figures still use one slot. |
+
+Somebody other than their authors also read two later changes, and agreed: the drill's checkers that follow an app between slots, and the two that take a disowned generation to cover lower ones.

@@ -43,3 +43,8 @@ A box runs only the quick compiler, and 55% of its time is then compiled Java, a
 | Its CPU, a minute after its start | 26 ms a second | 40 and 53 |
 
 Most boxes are nearly idle, and their memory and [CPU](bugs/K27-boxes-short-of-cpu.md) have targets too. So the optimising compiler stays off, and `bin/lamplighter` says when to turn it on.
+
+## Late writes to an app
+
+An outside case found that 7 to 12% of 8 MB uploads lost an early answer of no length, once writes were sent at the end of a pass. Writing to an app at once again ends that; the edge still puts its writes off.
+The exact order of errors was not traced, and the box's figure above is from before this change.

@@ -289,9 +289,12 @@ final class Attempt {
         }
     }
 
+    /** An app's bytes go at once. Put off, they cost some early answers to uploads (journal/request-path.md). */
     void flush() {
-        if (outbound != null) {
+        if (outbound != null && upstream.isBox()) {
             outbound.flushSoon();
+        } else if (outbound != null) {
+            outbound.flush();
         }
     }
 
