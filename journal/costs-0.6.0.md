@@ -1,7 +1,7 @@
 # What 0.6.0 costs
 
 The releases ran in turn, 0.5.0 first, on a 32-core AMD EPYC VM that ran nothing else, though its host had other tenants. Each series had a fresh VM.
-Times are in seconds. [The newest runs](#with-placement-by-cost) are last.
+Times are in seconds. [The newest runs](#with-the-relayed-roster-over-https) are last.
 
 ## Silent deaths
 
@@ -161,3 +161,53 @@ The other two steps took 36 and 41 s. A fleet with a machine for each box should
 
 With 600 boxes the bucket was converted, and then a wait for a node to exit or become ready ran out. The logs were not kept, so the run does not show whether 1,200 starting JVMs
 were the only cause. The checks of generations and hostnames come later, and did not run. **An upgrade of 600 boxes has not been seen to finish on this VM.**
+
+## With the relayed roster, over HTTPS
+
+The scenario is `crashes-then-site` with other events and a `duration_s` of 72. From 2 s on, 35 random boxes lose power in 35 s. At 52 s, pool `cloud-a` and its edge do.
+The command is [the one above](#the-lost-site). 0.5.0 is f9e46550, and 0.6.0 is 30cc1224. **0.6.0's nodes reach the store over HTTPS, and 0.5.0's over plain HTTP,** so the runs do not separate the cost of TLS from the rest.
+No run broke a promise, failed a bystander's request, sealed a healthy box or lost a claim to a race. Every sample came back.
+
+| release | seed | 35 deaths: dark p50 / p99 / max | the site: dark p50 / p99 / max | the site: all rebound | failed of 144,000 | saturated | cores waited for the host |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 657047329 | 7.01 / 7.92 / 7.99 | 8.38 / 8.97 / 9.08 | 9.06 | 548 | 1 | 20 |
+| 0.6.0 | 195408496 | 6.95 / 7.67 / 7.88 | 10.00 / 10.65 / 10.68 | 9.98 | 892 | 2 | 3 |
+| 0.5.0 | 349015405 | 6.83 / 7.85 / 9.31 | 8.15 / 8.78 / 9.07 | 8.91 | 443 | 0 | 3 |
+| 0.6.0 | 351541273 | 6.88 / 7.99 / 10.46 | 10.17 / 10.85 / 10.92 | 10.48 | 549 | 3 | 6 |
+| 0.5.0 | 429120524 | 6.91 / 7.74 / 9.87 | 7.65 / 8.78 / 8.82 | 8.85 | 549 | 0 | 3 |
+| 0.6.0 | 69662851 | 6.69 / 7.74 / 8.75 | 9.83 / 10.64 / 10.75 | 9.69 | 907 | 2 | 5 |
+
+| the same runs | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Failed in the 35 deaths | 33, 40, 62 | 27, 50, 52 |
+| Bucket requests, median second | 821, 871, 862 | 557, 567, 565 |
+| At the peak | 2,518, 2,585, 2,523 | 2,335, 2,419, 2,305 |
+| Cold start | 15.51, 14.09, 13.92 | **21.73, 20.43, 20.40** |
+| Its import | 12.06, 10.92, 10.50 | 15.51, 14.43, 14.69 |
+| New edge | 4.03, 2.67, 2.76 | 2.97, 2.75, 2.96 |
+| Agent with its guard, MB | 106.5, 106.4, 106.4 | **127.9, 127.8, 127.7** |
+| Its share of a core, % | 2.23, 2.05, 2.14 | 2.46, 2.46, 2.48 |
+
+**A lost site is dark for 1.9 s longer than with 0.5.0,** at p50 and at p99, and all is rebound 1.1 s later. The steps of these runs were not kept, so they do not show where the time goes.
+
+### Two runs that did not finish
+
+Both had 600 processes of 5e3f6a70, on another VM, whose host was short of CPU. Each was killed after 420 s, before the checkers ran. Only the ends of their logs were kept, without the seeds.
+
+| run | cores waited for the host | what was seen |
+|---|---|---|
+| `witness=on witness-lease=1s ride-out=on` | 3,268 | **It never reached time 0.** For at least the last 85 s the drill was starting the edges and looking up every hostname. |
+| `crash-storm`, then 15 s without the bucket at 70 s, then a site lost with its edge at 117 s | 739 | **106,102 of 268,000 requests failed, and the fleet had not recovered at 235 s.** In the last minute the hostnames being probed rose from 9,118 to 32,603. On average 27 cores were busy. |
+
+They do not show whether the lack of CPU was the only cause, or whether the deadline of 60 s was kept. 0.5.0 did not run on that VM.
+
+### The larger sizes, simulated
+
+`bin/simulate scenario scenarios/growth-pool-loss.json`, with 30cc1224 and seed 10, broke no promise and sealed no healthy box. The cold start took 30.9 s, and the median second had 1,627 bucket requests.
+
+| | dark p50 / p99 / max | all rebound |
+|---|---|---|
+| 20 single deaths | 8.19 / 9.64 / 9.64 | 9.52 |
+| A pool of 1,000 | 8.25 / 10.92 / 12.60 | 12.53 |
+
+`dense-site` did not finish in 18 minutes, with a heap of 11 GB on a saturated machine.
