@@ -43,7 +43,7 @@ A listed tag only spares a read. It never counts as proof that a binding is curr
 
 **No run has finished yet.** Started all at once, half of the boxes had joined after 115 simulated seconds, so the scenario now starts them in waves. The next run filled 14 GB, partly because every box
 indexed the whole fleet at each epoch; only wardens now do. In the third, waves of 500 had stretched every lease to 20 s by 9,000 boxes, with no edge yet to spare the roster's reads.
-The scenario now starts its edges first.
+The scenario now starts its edges first. That run was stopped after 18 minutes on a busy machine, at over 29 GB, with no result.
 
 A tenth of that fleet ran for 140 s: 1,000 boxes on 300 requests a second, which state the same lease. One box died, and the throttle was later halved for 10 s. Neither run sealed a live box.
 

@@ -60,3 +60,5 @@ Version 3 was a `set`, so that return is right. `DefinitionsHold` compared tenur
 | 5006735 | `BlameHasCause` | A box crashed within 0.2 s of storing a suspect's turn, before the app started. The turn must be stored first, and no heir can tell that from an app that kills at once. |
 | 5017741 | `Recovers` | Two apps are not served within 30 s, in a slot with 30 suspects on trial. They are probably waiting for their turn, which may take 30 s. |
 | an earlier trace | `ComesToRest` | 96 apps that sleep and wake on 26 boxes, most about a third full, still make some ten moves a minute after ten minutes. Not traced further. |
+
+Somebody other than their author read the changes to `RightBox`, `CommitsKept` and the judging of a split's move, and agreed.

@@ -13,3 +13,17 @@
 | `earlier-commit-overwrites…`, the core `load-and-check`, `commits-to-large-slots…` | They read or write bindings of format 2. The first two have [replacements](replaced-tests-0.6.0.md). |
 | `edge-under-shipped-policy-cannot-halt` | Its stand-in for IAM cannot parse the `?` in today's policies. It has no replacement yet. |
 | `dotted-header-forges-client-address` | PHP was not installed. |
+
+## After receipts and rides
+
+At 8f230c6e, 151 of 172 cases passed, twelve at a time on a saturated machine. Thirteen of the rest fail for their store, their release, their format or their tools, as above.
+
+| the other eight | why |
+|---|---|
+| `early-200-without-length-is-cut` | A regression, [since fixed](request-path.md#late-writes-to-an-app). It then passed twice. |
+| `wake-storm-never-ends` | It collapsed again on cores that other work shared: 12 of 40 were served after 390 s, and starts had had 329 s of CPU where they need 200. Open. |
+| `s2-wake-storm` | Its set-up failed. On a second run the awake apps waited 4.5 s, against 2. Open. |
+| `k27-…`, `k30-…` | Those bugs are open. |
+| `a5-busy-apps-outrun-the-guard` | No copies overlapped in two rounds. In the third the heir did not serve the app, probably because it was held back after three boxes. |
+| `apps/load-and-check` | One `drain` took 306 s, and the case was stopped. That was not traced. A second run passed, with 11,303 notes. |
+| `repeated-recover-hides-the-loss` | No lost state was reported. All six apps still had theirs, so the owner seems to have written the binding back first. |
