@@ -190,7 +190,7 @@ No run broke a promise, failed a bystander's request, sealed a healthy box or lo
 
 **A lost site is dark for 1.9 s longer than with 0.5.0,** at p50 and at p99, and all is rebound 1.1 s later. The steps of these runs were not kept, so they do not show where the time goes.
 
-### Two runs that did not finish
+### Runs that did not finish
 
 Both had 600 processes of 5e3f6a70, on another VM, whose host was short of CPU. Each was killed after 420 s, before the checkers ran. Only the ends of their logs were kept, without the seeds.
 
@@ -200,6 +200,9 @@ Both had 600 processes of 5e3f6a70, on another VM, whose host was short of CPU. 
 | `crash-storm`, then 15 s without the bucket at 70 s, then a site lost with its edge at 117 s | 739 | **106,102 of 268,000 requests failed, and the fleet had not recovered at 235 s.** In the last minute the hostnames being probed rose from 9,118 to 32,603. On average 27 cores were busy. |
 
 They do not show whether the lack of CPU was the only cause, or whether the deadline of 60 s was kept. 0.5.0 did not run on that VM.
+
+The storm and the outage were tried again without the lost site, with 0b781bf9 on a third VM. Its cores waited 2,405 s for the host. With default settings, the fleet took 258 s to start,
+and was still warming up when it was killed at 310 s.
 
 ### The larger sizes, simulated
 
