@@ -7,3 +7,6 @@ That app moves with the slot, and is then moved out of it. That breaks rule 17.
 
 **Fix.** An app keeps its slot only if that can move no other: the constraint stays the same, or the slot is set apart, so that nothing is dealt into it. Otherwise it is transferred, and the slot that it leaves is dealt again.
 Closing the slot to dealing first would have saved the transfer, for two more writes and a new state.
+
+**What the fix broke.** A box waits 5 s before it moves an app that lies in a slot of the wrong class. It only asked whether it still held the slot, and an app can now leave while the slot stays. So after a failed deploy
+to another pool it moved the app once more. It now asks whether that stay of the app goes on (`ChangeOfPoolTest`).

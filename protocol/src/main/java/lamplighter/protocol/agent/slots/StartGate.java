@@ -10,7 +10,6 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.Order;
@@ -33,7 +32,7 @@ final class StartGate {
     private final OwnershipContext ownership;
     private final Context context;
     private final Mover mover;
-    private final Set<AppId> misfiled = new HashSet<>();
+    private final Set<HeldApp> misfiled = new HashSet<>();
 
     /** For any thread. */
     private volatile Roster roster;
@@ -83,7 +82,7 @@ final class StartGate {
             }
             context.scheduler().execute(() -> {
                 Constraint wanted = known.definition().constraint();
-                if (!wanted.equals(classOf(app)) && misfiled.add(app.app().id())) {
+                if (!wanted.equals(classOf(app)) && misfiled.add(app)) {
                     context.after(COMMANDS_TIME, () -> moveIfMisfiled(app));
                 }
                 if (!isForDeploy.getAsBoolean() && isOnItsWay(app, wanted) && !context.elapsed(since, LONGEST_WAIT)) {
@@ -114,15 +113,15 @@ final class StartGate {
             return;
         }
         app.readState(state -> {
-            if (!app.tenure().isOpen()
+            if (!app.isOpen()
                     || !(state instanceof State.Known known)
                     || known.definition().constraint().equals(classOf(app))) {
-                misfiled.remove(app.app().id());
+                misfiled.remove(app);
                 return;
             }
             var _ = mover.steer(app.app(), known.definition().constraint())
                     .whenComplete((_, failure) -> context.scheduler().execute(() -> {
-                        misfiled.remove(app.app().id());
+                        misfiled.remove(app);
                         if (failure != null) {
                             context.report(
                                     Event.UPKEEP_FAILED,

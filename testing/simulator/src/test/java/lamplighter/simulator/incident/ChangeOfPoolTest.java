@@ -9,6 +9,7 @@ import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.Traffic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +45,24 @@ class ChangeOfPoolTest extends Incident {
 
         assertThat(get()).isInstanceOf(Answer.Served.class);
         assertThat(owner()).isIn(pool(0));
+    }
+
+    @Test
+    void aBoxThatAnAppOnlyPassedThroughLeavesItAlone() {
+        openShared(6, 2, 2);
+        new Traffic(fleet, 2, 20, 0, 0, (_, _) -> {});
+        complete(keepIn(0));
+        Command broken = fleet.operator()
+                .change(new DefinitionCommand(
+                        DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("pools", nameOf(1), "image", "v2:CRASHES")));
+        runUntil(broken::isOver);
+        assertThat(broken.succeeded()).isFalse();
+        var returned = shopsApp();
+
+        runFor(20);
+
+        assertThat(shopsApp().slot()).isEqualTo(returned.slot());
+        assertThat(shopsApp().offset()).isEqualTo(returned.offset());
     }
 
     private Command keepIn(int pool) {
