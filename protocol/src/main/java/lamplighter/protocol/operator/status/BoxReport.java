@@ -109,7 +109,9 @@ public record BoxReport(
                 && accusations.condemn(member.box(), beat.load().starts())) {
             return "failing";
         }
+        // It takes apps only once the roster too says that it serves.
+        BoxState said = beat.state() == BoxState.SERVING ? member.state() : beat.state();
         // A box says so itself only when some other box is better.
-        return (reach.complainants(member).isEmpty() ? beat.state() : BoxState.UNREACHABLE).text();
+        return (reach.complainants(member).isEmpty() ? said : BoxState.UNREACHABLE).text();
     }
 }
