@@ -42,7 +42,11 @@ public record Cgroup(String unified, Map<String, String> legacy) {
         return idsOf(tree(Path.of(unified)));
     }
 
-    /** Those of them that have a process. */
+    long id() throws IOException {
+        return idOf(Path.of(unified));
+    }
+
+    /** Those of its {@link #ids} that have a process. */
     public Set<Long> idsInUse() {
         return idsOf(tree(Path.of(unified)).stream()
                 .filter(folder -> !new Cgroup(folder.toString(), Map.of()).isEmpty())
@@ -64,11 +68,15 @@ public record Cgroup(String unified, Map<String, String> legacy) {
         return new Cgroup(unified.substring(0, unified.lastIndexOf('/')), Map.of());
     }
 
+    private static long idOf(Path folder) throws IOException {
+        return (Long) Files.getAttribute(folder, "unix:ino");
+    }
+
     private static Set<Long> idsOf(List<Path> folders) {
         Set<Long> ids = new HashSet<>();
         for (Path folder : folders) {
             try {
-                ids.add((Long) Files.getAttribute(folder, "unix:ino"));
+                ids.add(idOf(folder));
             } catch (IOException _) {
                 // It has just been removed.
             }

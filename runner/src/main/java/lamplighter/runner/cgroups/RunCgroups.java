@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -33,6 +34,9 @@ public final class RunCgroups implements Enclosures {
             exec "$@"
             """;
 
+    /** An empty cgroup that exists while an incarnation's lease may resume. Held sockets bear its id, so any guard can tell. */
+    private final Cgroup token;
+
     private final Cgroup box;
     private final int nice;
     private final @Nullable Strays strays;
@@ -51,6 +55,7 @@ public final class RunCgroups implements Enclosures {
     public RunCgroups(Cgroup box, int nice, boolean mayStray, Scheduler scheduler) {
         this.box = box;
         this.nice = nice;
+        token = new Cgroup(box.unified() + "/may-resume", Map.of());
         strays = mayStray ? new Strays(box, scheduler) : null;
         DeadMansSwitch.arm(box, scheduler);
     }
@@ -93,6 +98,7 @@ public final class RunCgroups implements Enclosures {
     @Override
     public void beginIncarnation(String id) {
         sending.ifPresent(SendDeadline::close);
+        abandonHeldData();
         Cgroup last = incarnation;
         if (last != null) {
             last.kill();
@@ -102,7 +108,8 @@ public final class RunCgroups implements Enclosures {
             Cgroup next = box.child(id).create();
             next.delegate();
             next.setFrozen(true);
-            sending = SendDeadline.attach(Path.of(next.unified()), box.parent().mark());
+            sending = SendDeadline.attach(
+                    Path.of(next.unified()), box.parent().mark(), token.create().id());
             if (sending.isEmpty()) {
                 LOG.log(
                         WARNING,
@@ -133,6 +140,11 @@ public final class RunCgroups implements Enclosures {
     @Override
     public void sendFreely() {
         sending.ifPresent(SendDeadline::lift);
+    }
+
+    @Override
+    public void abandonHeldData() {
+        token.remove();
     }
 
     @Override

@@ -49,12 +49,16 @@ public final class SendDeadline implements AutoCloseable {
         this.map = map;
     }
 
-    /** Its deadline has passed. Empty if the kernel refuses, as it does without root. */
-    public static Optional<SendDeadline> attach(Path cgroup, long mark) {
+    /**
+     * Its deadline has passed. Empty if the kernel refuses, as it does without root.
+     *
+     * @param token is kept just after each mark
+     */
+    public static Optional<SendDeadline> attach(Path cgroup, long mark, long token) {
         int map = bpf(MAP_CREATE, pair(MAP_TYPE_ARRAY, Integer.BYTES), pair(Long.BYTES, 1));
         try (var arena = Arena.ofConfined()) {
             int marks = socketStorage(arena);
-            long[] code = program(map, marks, mark);
+            long[] code = program(map, marks, mark, token);
             int program = bpf(
                     PROG_LOAD,
                     pair(PROG_TYPE_CGROUP_SKB, code.length),
@@ -75,12 +79,12 @@ public final class SendDeadline implements AutoCloseable {
     private static int socketStorage(Arena arena) {
         int[] header = {0x0001_eb9f, 24, 0, 32, 32, 4};
         int[] key = {1, 1 << 24, Integer.BYTES, Integer.SIZE};
-        int[] value = {1, 1 << 24, Long.BYTES, Long.SIZE};
+        int[] value = {1, 1 << 24, 2 * Long.BYTES, 2 * Long.SIZE};
         int[] names = {'n' << 8};
         var text = arena.allocateFrom(JAVA_INT, Ints.concat(header, key, value, names));
         int types = bpf(BTF_LOAD, text.address(), 0, text.byteSize());
         long kind = pair(MAP_TYPE_SK_STORAGE, Integer.BYTES);
-        int map = bpf(MAP_CREATE, kind, Long.BYTES, NO_PREALLOC, 0, 0, 0, pair(types, 1), 2);
+        int map = bpf(MAP_CREATE, kind, 2 * Long.BYTES, NO_PREALLOC, 0, 0, 0, pair(types, 1), 2);
         Linux.close(types);
         return map;
     }
@@ -132,7 +136,7 @@ public final class SendDeadline implements AutoCloseable {
         }
     }
 
-    private static long[] program(int map, int marks, long mark) {
+    private static long[] program(int map, int marks, long mark, long token) {
         return new long[] {
             step(0xbf, 6, 1, 0, 0), // r6 = the packet
             step(0x79, 1, 6, 168, 0),
@@ -163,7 +167,7 @@ public final class SendDeadline implements AutoCloseable {
             step(0xa5, 7, 0, 2, 0x60), // if it is IPv4, skip two
             step(0x71, 2, 8, 6, 0), // r2 = IPv6's next header
             step(0xb7, 7, 0, 0, 10), // r7 = IPv6's header length
-            step(0x55, 2, 0, 20, 6), // if it is not TCP, drop
+            step(0x55, 2, 0, 22, 6), // if it is not TCP, drop
             step(0x57, 7, 0, 0, 15),
             step(0x67, 7, 0, 0, 2), // r7 = the bytes of IP's header
             step(0xbf, 1, 6, 0, 0),
@@ -175,9 +179,11 @@ public final class SendDeadline implements AutoCloseable {
             step(0x77, 2, 0, 0, 2), // r2 = the bytes of TCP's header
             step(0x0f, 7, 2, 0, 0), // r7 += r2
             step(0x61, 2, 6, 0, 0), // r2 = the packet's length
-            step(0x1d, 2, 7, 10, 0), // if r2 == r7, pass
+            step(0x1d, 2, 7, 12, 0), // if r2 == r7, pass
             step(0x62, 8, 0, 0, (int) mark),
-            step(0x62, 8, 0, 4, (int) (mark >> 32)), // the mark goes to r8
+            step(0x62, 8, 0, 4, (int) (mark >> 32)), // the mark goes to r8,
+            step(0x62, 8, 0, 8, (int) token),
+            step(0x62, 8, 0, 12, (int) (token >> 32)), // and then the token
             step(0x18, 1, 1, 0, marks),
             0,
             step(0xbf, 2, 9, 0, 0),

@@ -27,6 +27,9 @@ public interface Enclosures {
     /** For the rest of the incarnation, {@link #sendUntil} has no effect. */
     default void sendFreely() {}
 
+    /** The incarnation's lease will not resume, so the connections whose data {@link #sendUntil} holds back may be reset. */
+    default void abandonHeldData() {}
+
     /** Whether a freeze is complete. A thread that is inside a slow call, such as a write to a file, goes on with it until then. */
     boolean areFrozen();
 

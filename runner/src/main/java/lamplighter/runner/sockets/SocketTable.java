@@ -98,8 +98,11 @@ public final class SocketTable implements AutoCloseable {
             int undelivered,
             long delivered) {}
 
-    /** @param id the kernel's name for it, which no later socket has */
-    record Connection(InetSocketAddress address, Entry entry, boolean isMarked, byte family, ByteBuffer id) {}
+    /**
+     * @param token what follows its mark, or 0 if it has none
+     * @param id the kernel's name for it, which no later socket has
+     */
+    record Connection(InetSocketAddress address, Entry entry, long token, byte family, ByteBuffer id) {}
 
     public SocketTable() {
         this(null);
@@ -174,7 +177,7 @@ public final class SocketTable implements AutoCloseable {
                         Entry entry = entryAt(at);
                         var address = new InetSocketAddress(entry.address(), portAt(at, PORT));
                         var id = ByteBuffer.allocate(ID_BYTES).put(0, bytes, at + ID, ID_BYTES);
-                        found.add(new Connection(address, entry, hasMark(at, mark), family, id));
+                        found.add(new Connection(address, entry, tokenAt(at, mark), family, id));
                     });
         }
         return found;
@@ -267,15 +270,18 @@ public final class SocketTable implements AutoCloseable {
                 delivered);
     }
 
-    /** It is long enough to be told from whatever else programs keep there. */
-    private boolean hasMark(int start, long mark) {
+    /** The mark is long enough to be told from whatever else programs keep there. */
+    private long tokenAt(int start, long mark) {
         for (int at = start + ATTRIBUTES; at < start + bytes.getInt(start); at += aligned(bytes.getShort(at))) {
             if (bytes.getShort(at + Short.BYTES) == INET_DIAG_SK_BPF_STORAGES) {
-                return IntStream.rangeClosed(at, at + bytes.getShort(at) - Long.BYTES)
-                        .anyMatch(place -> bytes.getLong(place) == mark);
+                return IntStream.rangeClosed(at, at + bytes.getShort(at) - 2 * Long.BYTES)
+                        .filter(place -> bytes.getLong(place) == mark)
+                        .mapToLong(place -> bytes.getLong(place + Long.BYTES))
+                        .findFirst()
+                        .orElse(0);
             }
         }
-        return false;
+        return 0;
     }
 
     private int portAt(int start, int field) {

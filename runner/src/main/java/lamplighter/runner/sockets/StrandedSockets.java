@@ -3,6 +3,7 @@ package lamplighter.runner.sockets;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,8 +21,8 @@ import lamplighter.runner.sockets.SocketTable.Connection;
 
 /**
  * Ends the connections whose data a {@link SendDeadline} holds back for good. Their close waits behind that data, and the
- * kernel gives them up in silence, so a database would keep the app's locks. Each is reset once its run is gone, and its peer is
- * told once the socket is. The kernel keeps the marks, so those of earlier guards are found too.
+ * kernel gives them up in silence, so a database would keep the app's locks. Each is reset once its run is gone and its lease
+ * cannot resume, and its peer is told once the socket is gone. The kernel keeps the marks, so those of other guards are found too.
  */
 public final class StrandedSockets implements AutoCloseable {
     private static final int LOOK_GAP_SECONDS = 2;
@@ -63,10 +64,10 @@ public final class StrandedSockets implements AutoCloseable {
         List<Connection> before = held;
         // A busy machine has many open sockets, and none is marked while the lease runs.
         held = table.closing(mark, isFrozen.getAsBoolean() || !held.isEmpty()).stream()
-                .filter(Connection::isMarked)
+                .filter(socket -> socket.token() != 0)
                 .toList();
         before.forEach(this::redialIfGone); // After the listing, or one that went meanwhile would be forgotten.
-        ofEndedRuns(held).forEach(table::reset);
+        heldForGood(held).forEach(table::reset);
         if (!held.isEmpty() && !isFrozen.getAsBoolean()) {
             resume();
         }
@@ -99,11 +100,15 @@ public final class StrandedSockets implements AutoCloseable {
         }
     }
 
-    private Stream<Connection> ofEndedRuns(List<Connection> sockets) {
+    private Stream<Connection> heldForGood(List<Connection> sockets) {
+        if (sockets.isEmpty()) {
+            return Stream.empty();
+        }
         try {
-            Set<Long> living = sockets.isEmpty() ? Set.of() : own.parent().idsInUse();
+            Set<Long> living = own.parent().idsInUse();
+            Set<Long> tokens = Sets.union(own.parent().ids(), sendsFreely.getAsBoolean() ? lastCgroups : Set.of());
             return sockets.stream()
-                    .filter(socket -> !living.contains(socket.entry().cgroup()));
+                    .filter(socket -> !living.contains(socket.entry().cgroup()) && !tokens.contains(socket.token()));
         } catch (UncheckedIOException _) {
             return Stream.empty(); // The next look tries again.
         }

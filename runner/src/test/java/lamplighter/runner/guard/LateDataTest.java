@@ -2,9 +2,7 @@ package lamplighter.runner.guard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofHours;
-import static java.util.concurrent.CompletableFuture.delayedExecutor;
-import static java.util.concurrent.CompletableFuture.runAsync;
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.time.Duration.ofMinutes;
 import static lamplighter.runner.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -86,16 +84,58 @@ class LateDataTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G561-lapse-drops-a-stopped-apps-data.md", withExceptions = Gap.class)
     void unlessItResumes() throws Exception {
         connect("127.0.0.1");
         stop();
-        lapse();
-        var thaw = runAsync(() -> fixture.setLapsed(false), delayedExecutor(1, MINUTES));
+        int rest = lapseAndHoldTheRest();
+        GuardFixture.ofCommand(folder, "").close(); // A guard that ends looks at its neighbours' sockets too.
 
-        int read = readToTheEnd();
-        thaw.cancel(false);
-        if (read < WRITTEN) {
+        fixture.setLapsed(false);
+
+        assertThat(readToTheEnd()).isEqualTo(rest);
+    }
+
+    @Test
+    void andThoughItsBoxLeavesAsItResumes() throws Exception {
+        connect("127.0.0.1");
+        stop();
+        int rest = lapseAndHoldTheRest();
+
+        fixture.setLapsed(false);
+        fixture.giveUpTheLease();
+        endTheGuard();
+
+        assertThat(readToTheEnd()).isEqualTo(rest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ifItCannotResumeTheSocketIsNotLeftToTimeOut(boolean isGivenUp) throws Exception {
+        connect("127.0.0.1");
+        stop();
+        int rest = lapseAndHoldTheRest();
+
+        if (isGivenUp) {
+            fixture.giveUpTheLease();
+        } else {
+            fixture.lease("next", ofHours(1));
+        }
+
+        eventually("it is reset", () -> appsSocket().isEmpty());
+        assertThat(readToTheEnd()).isLessThan(rest);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G561-lapse-drops-a-stopped-apps-data.md", withExceptions = Gap.class)
+    void aStoppedAppsDataOutlastsALapseOfAnyLength() throws Exception {
+        connect("127.0.0.1", 40_000);
+        stop();
+        int rest = lapseAndHoldTheRest();
+        awaitTheSocketsTimeout();
+
+        fixture.setLapsed(false);
+
+        if (readToTheEnd() < rest) {
             throw new Gap();
         }
     }
@@ -108,9 +148,7 @@ class LateDataTest {
     void aGuardThatEndsLeavesNoConnectionOpen() throws Exception {
         connect("127.0.0.1");
         lapse();
-        try (var _ = fixture) {
-            fixture = null;
-        }
+        endTheGuard();
 
         assertThat(readToTheEnd()).isLessThan(WRITTEN);
     }
@@ -121,9 +159,7 @@ class LateDataTest {
         connect("127.0.0.1");
         fixture.dismiss();
         lapse();
-        try (var _ = fixture) {
-            fixture = null;
-        }
+        endTheGuard();
 
         assertThat(readToTheEnd()).isEqualTo(WRITTEN);
     }
@@ -131,9 +167,7 @@ class LateDataTest {
     @Test
     void aFrozenAppsDataWaitsForTheLeaseToResume() throws Exception {
         connect("127.0.0.1");
-        lapse();
-        int rest = WRITTEN - readUntilSilence();
-        assertThat(rest).isPositive();
+        int rest = lapseAndHoldTheRest();
 
         fixture.setLapsed(false);
 
@@ -145,15 +179,8 @@ class LateDataTest {
     @Test
     void andThenLeavesThoughTcpHasBackedOff() throws Exception {
         connect("127.0.0.1");
-        lapse();
-        int rest = WRITTEN - readUntilSilence();
-        assertThat(rest).isPositive();
-        var timers =
-                new ProcessBuilder("ss", "-Htno", "sport = " + busy.getPort() + " and dport = " + busy.getLocalPort());
-        for (int looks = 0;
-                !new String(timers.start().getInputStream().readAllBytes(), UTF_8)
-                        .matches("(?s).*timer:.\\w+,(\\dmin|(4[6-9]|5\\d)sec).*");
-                looks++) {
+        int rest = lapseAndHoldTheRest();
+        for (int looks = 0; !appsSocket().matches("(?s).*timer:.\\w+,(\\dmin|(4[6-9]|5\\d)sec).*"); looks++) {
             assertThat(looks).isLessThan(300);
             Thread.sleep(1000);
         }
@@ -217,6 +244,30 @@ class LateDataTest {
     private void lapse() throws Exception {
         fixture.setLapsed(true);
         eventually("it is frozen", () -> fixture.killAt == null);
+    }
+
+    /** Returns how many bytes the filter holds back. */
+    private int lapseAndHoldTheRest() throws Exception {
+        lapse();
+        int rest = WRITTEN - readUntilSilence();
+        assertThat(rest).isPositive();
+        return rest;
+    }
+
+    private void endTheGuard() {
+        try (var _ = fixture) {
+            fixture = null;
+        }
+    }
+
+    private String appsSocket() throws IOException {
+        String ends = "sport = " + busy.getPort() + " and dport = " + busy.getLocalPort();
+        return new String(
+                new ProcessBuilder("ss", "-Htno", ends).start().getInputStream().readAllBytes(), UTF_8);
+    }
+
+    private void awaitTheSocketsTimeout() throws Exception {
+        eventually("the kernel gives up", ofMinutes(3), () -> appsSocket().isEmpty());
     }
 
     /** Fails if the connection stays open. */
