@@ -120,6 +120,23 @@ class LateWritesIT {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
+    void likewiseIfTheBoxGetsSigtermDuringTheCut() throws IOException {
+        Daemon box = serveFrom("a");
+        start("b");
+        cluster.awaitSettled(2);
+        writeIntoACut();
+        box.signal("TERM");
+        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+        awaitAnswerFrom("b");
+        start("a");
+
+        if (heal().contains("late")) {
+            throw new Gap();
+        }
+    }
+
+    @Test
     void likewiseIfTheBoxRestartsAfterItsResetWasLost() throws IOException {
         Daemon box = serveFrom("a");
         writeIntoACut();

@@ -1,10 +1,7 @@
 package lamplighter.runner.sockets;
 
-import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -21,7 +18,7 @@ final class Redial {
     private final long endMillis;
     private final InetSocketAddress address;
     private final InetSocketAddress peer;
-    private @Nullable SocketChannel attempt;
+    private @Nullable Dial attempt;
 
     Redial(InetSocketAddress address, InetSocketAddress peer) {
         this(address, peer, Instant.now().plus(PATIENCE).toEpochMilli());
@@ -65,16 +62,7 @@ final class Redial {
         if (isOver) {
             return false;
         }
-        try {
-            attempt = SocketChannel.open();
-            attempt.configureBlocking(false);
-            attempt.bind(address).connect(peer);
-        } catch (ConnectException _) {
-            hangUp();
-            return false;
-        } catch (IOException _) {
-            hangUp(); // The port is not free yet, or there is no route.
-        }
+        attempt = new Dial(address, peer);
         // A peer on this machine answers at once, and the port may be one that the next app needs.
         if (hasAnswer()) {
             hangUp();
@@ -84,18 +72,13 @@ final class Redial {
     }
 
     private boolean hasAnswer() {
-        try {
-            return attempt != null && attempt.finishConnect();
-        } catch (IOException e) {
-            return e instanceof ConnectException;
-        }
+        return attempt != null && attempt.hasAnswer();
     }
 
     void hangUp() {
-        try (var _ = attempt) {
+        if (attempt != null) {
+            attempt.hangUp();
             attempt = null;
-        } catch (IOException _) {
-            // It had nothing to send.
         }
     }
 }

@@ -42,7 +42,7 @@ public final class SocketTable implements AutoCloseable {
     private static final short SOCK_DESTROY = 21;
     private static final short REQUEST_ONE = 1;
     private static final short REQUEST_ALL = 0x301;
-    private static final byte IPPROTO_TCP = 6;
+    static final byte IPPROTO_TCP = 6;
     private static final int TCP_TIME_WAIT = 6;
     private static final int TCP_LISTEN = 10;
     private static final int MSG_DONTWAIT = 0x40;
@@ -148,8 +148,7 @@ public final class SocketTable implements AutoCloseable {
 
     /** The socket that gets what the client sends to that address: their connection's, or else a listener. It is quick. */
     Optional<Entry> receiver(InetSocketAddress server, InetSocketAddress client) {
-        byte family = server.getAddress() instanceof Inet4Address ? AF_INET : AF_INET6;
-        return ask(REQUEST_ONE, family, ALL_STATES, server, client)
+        return ask(REQUEST_ONE, familyOf(server), ALL_STATES, server, client)
                         && receive() >= ATTRIBUTES
                         && bytes.getShort(TYPE) == SOCK_DIAG_BY_FAMILY
                 ? Optional.of(entryAt(0))
@@ -296,6 +295,10 @@ public final class SocketTable implements AutoCloseable {
         } catch (UnknownHostException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    static byte familyOf(InetSocketAddress address) {
+        return address.getAddress() instanceof Inet4Address ? AF_INET : AF_INET6;
     }
 
     private static int aligned(int length) {

@@ -62,13 +62,14 @@ public final class StrandedSockets implements AutoCloseable {
             return;
         }
         List<Connection> before = held;
+        boolean frozen = isFrozen.getAsBoolean();
         // A busy machine has many open sockets, and none is marked while the lease runs.
-        held = table.closing(mark, isFrozen.getAsBoolean() || !held.isEmpty()).stream()
+        held = table.closing(mark, frozen || !held.isEmpty()).stream()
                 .filter(socket -> socket.token() != 0)
                 .toList();
         before.forEach(this::redialIfGone); // After the listing, or one that went meanwhile would be forgotten.
         heldForGood(held).forEach(table::reset);
-        if (!held.isEmpty() && !isFrozen.getAsBoolean()) {
+        if (!held.isEmpty() && !frozen) {
             resume();
         }
     }

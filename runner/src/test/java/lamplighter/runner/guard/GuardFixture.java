@@ -44,6 +44,9 @@ final class GuardFixture implements AutoCloseable {
     final Map<Integer, String> gone = new ConcurrentHashMap<>();
     volatile LocalTick killAt;
 
+    /** Runs just before each listing of the machine's sockets. */
+    volatile Runnable beforeListing = () -> {};
+
     private final ProtocolThread thread = new ProtocolThread("guard");
     private final Path folder;
     private final BoxCgroup cgroup;
@@ -77,7 +80,7 @@ final class GuardFixture implements AutoCloseable {
                 folder.toString());
         fence = new Fence(thread, enclosures, due -> killAt = due);
         stranded = withCgroups
-                ? StrandedSockets.watch(cgroup.cgroup(), folder, fence::isFrozen, fence::sendsFreely)
+                ? StrandedSockets.watch(cgroup.cgroup(), folder, this::isFrozenAtAListing, fence::sendsFreely)
                 : null;
         runs = new Runs(settings, enclosures, stranded, thread, fence::thawedTime, news -> {
             if (news instanceof ToAgent.Started start) {
@@ -100,6 +103,11 @@ final class GuardFixture implements AutoCloseable {
 
     static Command command(String program) {
         return new Command(program, null);
+    }
+
+    private boolean isFrozenAtAListing() {
+        beforeListing.run();
+        return fence.isFrozen();
     }
 
     /** Returns once the guard has taken the order. */

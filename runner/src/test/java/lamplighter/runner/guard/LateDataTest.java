@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +198,22 @@ class LateDataTest {
         lapse();
 
         assertThat(readToTheEnd()).isLessThan(WRITTEN);
+    }
+
+    @Test
+    void evenIfItDoesSoAsTheGuardListsTheSockets() throws Exception {
+        connect("127.0.0.1", 40_000);
+        int rest = lapseAndHoldTheRest();
+        var listings = new Semaphore(1);
+        fixture.beforeListing = listings::acquireUninterruptibly;
+        try {
+            eventually("one listing is over, and the next waits", listings::hasQueuedThreads);
+            awaitTheSocketsTimeout();
+        } finally {
+            listings.release(1000);
+        }
+
+        assertThat(readToTheEnd()).isLessThan(rest);
     }
 
     /** As when a machine wakes from a pause, the app is neither frozen nor killed. */
