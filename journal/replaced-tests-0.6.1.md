@@ -84,7 +84,8 @@
 | `DeployTest.aFailedFetchTakesASetBackOnlyIfThatNamedTheImage` | `aFailedFetchTakesNothingBack` | It demanded [G477](bugs/G477-unfetched-deploy-drops-a-secret.md). |
 | `FailedDeployTest.withNoVisitorItComesBackAtOnceAndNotAfterARestartOrASleep` took the app to be asleep after 130 s | It also waits until the app is | The model app commits at random, which keeps it awake. With G478's further order, the trace had commits at 54, 99 and 129 s, and one run throughout. |
 | `LateDataTest.aRunIsGoneOnlyOnce…` and `thatDataHasTheStopTimeoutToLeave` demanded a wait and a reset at a run's end | `aStoppedAppsDataArrives…` demands all the data. `LateWritesIT.likewiseAcrossAPlannedMove` is expected to fail again. | That reset was undone ([G560](bugs/G560-stop-drops-flowing-data.md)). |
-| `LateWritesIT.likewiseIfTheBoxRestarts…` got its reset from a SIGTERM | It gets it from a lost lease, and then restarts the box. It asserts the same. | A clean stop now resets nothing. |
+| `LateWritesIT.likewiseIfTheBoxRestarts…` got its reset from a SIGTERM | It gets it from a lost lease, and then restarts the box. It asserts the same. | A clean stop now resets nothing. `likewiseIfTheBoxGetsSigtermDuringTheCut` has the old fault, and is expected to fail. |
+| `LateDataTest.unlessItResumes` thawed after a minute, and was expected to fail | It thaws once a guard has looked at the held socket, and demands all the data. `aStoppedAppsDataOutlastsALapseOfAnyLength` has a long lapse. | The minute only waited for a look, and would race the kernel's timeout ([G561](bugs/G561-lapse-drops-a-stopped-apps-data.md)). |
 | `DeployTest.anAppStaysWhereItIsWhileTheBoxThatItGoesToFetches` and `itDoesNotMoveIfThatFetchFails` | `DeployToAnotherPoolTest.aVisitorIsServedDuringTheFetch`, expected to fail | They tested an order that went with the fix of [G478](bugs/G478-deploy-to-another-pool-refuses-visitors.md). |
 | `DeployTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain` | The same, expected to fail | The fix of [G481](bugs/G481-tag-set-again-during-a-start.md) is undone. |
 | `testing/open-bugs/G552-restart-cuts-an-acknowledged-upload.py`, expected to fail | `ChunkedUploadTest.andForOneThatWasAcknowledgedThoughItsSenderHasLeft` | [G552](bugs/G552-restart-cuts-an-acknowledged-upload.md) is fixed. |

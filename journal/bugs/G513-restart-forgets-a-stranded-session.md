@@ -10,4 +10,4 @@
 
 **Cost.** One more thread in the guard, so that a stuck disk holds up no run. It delays the guard's exit by 2 s at most.
 
-**Test.** `LateWritesIT.likewiseIfTheBoxRestartsAfterItsResetWasLost`.
+**Test.** `LateWritesIT.likewiseIfTheBoxRestartsAfterItsResetWasLost`. It restarts both boxes: with one, it passed without the fix, since the other's guard told the peer.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The same, unchanged. It does not force the race.
+**Test.** `LateDataTest.evenIfItDoesSoAsTheGuardListsTheSockets` forces the race. [G563](G563-redial-finds-its-port-taken.md) could also have caused the first failure.

@@ -107,8 +107,9 @@ class LateWritesIT {
     @Test
     @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
     void likewiseAcrossAPlannedMove() throws IOException {
+        keepClosedSockets();
         serveFrom("a");
-        start("b"); // Before the cut, since the kernel repeats a closed socket's data for under a minute.
+        start("b");
         cluster.awaitSettled(2);
         writeIntoACut();
         cluster.ok("drain", "a");
@@ -122,12 +123,12 @@ class LateWritesIT {
     @Test
     @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
     void likewiseIfTheBoxGetsSigtermDuringTheCut() throws IOException {
+        keepClosedSockets();
         Daemon box = serveFrom("a");
         start("b");
         cluster.awaitSettled(2);
         writeIntoACut();
-        box.signal("TERM");
-        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+        terminate(box);
         awaitAnswerFrom("b");
         start("a");
 
@@ -140,10 +141,10 @@ class LateWritesIT {
     void likewiseIfTheBoxRestartsAfterItsResetWasLost() throws IOException {
         Daemon box = serveFrom("a");
         writeIntoACut();
-        loseTheLease(box);
-        box.signal("TERM");
-        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+        // They share a machine, so either's guard may have reset the socket.
+        List.of(box, loseTheLease(box)).forEach(LateWritesIT::terminate);
         start("a");
+        start("b");
 
         assertThat(heal()).containsExactly("up", "first", "ended");
     }
@@ -151,6 +152,7 @@ class LateWritesIT {
     @Test
     @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
     void likewiseAcrossAContainersMove() throws IOException {
+        keepClosedSockets();
         String image = "--app-image=oci:" + TestImages.layout() + ":shell";
         cluster.box("a", "--app-runtime=runc", image, "--app-env=PLACE=a");
         await().atMost(PATIENCE).until(() -> inContainer("echo $PLACE"), "a"::equals);
@@ -181,11 +183,23 @@ class LateWritesIT {
         awaitAtTheDatabase("first");
     }
 
-    private void loseTheLease(Daemon box) {
+    /** By default the kernel repeats their data for under a minute, and a slow move would hide a late write. */
+    private void keepClosedSockets() {
+        machine.sh("echo 15 >/proc/sys/net/ipv4/tcp_orphan_retries");
+    }
+
+    private static void terminate(Daemon box) {
+        box.signal("TERM");
+        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+    }
+
+    /** Returns its successor. */
+    private Daemon loseTheLease(Daemon box) {
         box.signal("STOP");
-        serveFrom("b");
+        Daemon successor = serveFrom("b");
         box.signal("CONT");
         awaitTheLossOfTheReset();
+        return successor;
     }
 
     private void writeIntoACut() {

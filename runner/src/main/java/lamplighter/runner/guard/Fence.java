@@ -60,9 +60,7 @@ final class Fence {
             enclosures.beginIncarnation(current);
         } else if (until.equals(LocalTick.LONG_AGO)) {
             dismissed(); // The agent gives the lease up, with its apps gone.
-            if (!sendsFreely) {
-                enclosures.abandonHeldData();
-            }
+            enclosures.abandonHeldData();
         }
         leaseEnd = until;
         enforce();

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,12 @@ public final class SendDeadline implements AutoCloseable {
     private static final Libc SYSCALL = new Libc("syscall");
     private static final int BPF = System.getProperty("os.arch").equals("aarch64") ? 280 : 321;
     private static final int MAP_CREATE = 0;
+    private static final int MAP_LOOKUP_ELEM = 1;
     private static final int MAP_UPDATE_ELEM = 2;
     private static final int PROG_LOAD = 5;
     private static final int PROG_ATTACH = 8;
+    private static final int MAP_GET_FD_BY_ID = 14;
+    private static final int OBJ_GET_INFO_BY_FD = 15;
     private static final int BTF_LOAD = 18;
     private static final int MAP_TYPE_ARRAY = 2;
     private static final int MAP_TYPE_SK_STORAGE = 24;
@@ -52,13 +56,13 @@ public final class SendDeadline implements AutoCloseable {
     /**
      * Its deadline has passed. Empty if the kernel refuses, as it does without root.
      *
-     * @param token is kept just after each mark
+     * @param token the id of a cgroup that exists while the deadline may still be moved. A stamp after each mark names it and this filter
      */
     public static Optional<SendDeadline> attach(Path cgroup, long mark, long token) {
         int map = bpf(MAP_CREATE, pair(MAP_TYPE_ARRAY, Integer.BYTES), pair(Long.BYTES, 1));
         try (var arena = Arena.ofConfined()) {
             int marks = socketStorage(arena);
-            long[] code = program(map, marks, mark, token);
+            long[] code = program(map, marks, mark, pair((int) token, idOf(map, arena)));
             int program = bpf(
                     PROG_LOAD,
                     pair(PROG_TYPE_CGROUP_SKB, code.length),
@@ -75,7 +79,32 @@ public final class SendDeadline implements AutoCloseable {
         }
     }
 
-    /** A map that keeps a number with each socket. The kernel wants the types of its key and value, in BTF. */
+    /**
+     * Whether the filter that left this stamp, whoever's it is, will never pass data again.
+     *
+     * @param cgroups the ids of those that exist. A filter is lifted before its token is removed, so they are read first
+     */
+    public static boolean isShutForGood(long stamp, Set<Long> cgroups) {
+        if (cgroups.stream().anyMatch(id -> id.intValue() == (int) stamp)) {
+            return false;
+        }
+        int map = bpf(MAP_GET_FD_BY_ID, stamp >>> 32);
+        try (var arena = Arena.ofConfined()) {
+            var deadline = arena.allocate(JAVA_LONG);
+            bpf(MAP_LOOKUP_ELEM, map, arena.allocate(JAVA_INT).address(), deadline.address());
+            return deadline.get(JAVA_LONG, 0) != Long.MAX_VALUE;
+        } finally {
+            Linux.close(map);
+        }
+    }
+
+    private static int idOf(int map, Arena arena) {
+        var info = arena.allocate(JAVA_INT, 2);
+        bpf(OBJ_GET_INFO_BY_FD, pair(map, (int) info.byteSize()), info.address());
+        return info.getAtIndex(JAVA_INT, 1);
+    }
+
+    /** A map that keeps two numbers with each socket. The kernel wants the types of its key and value, in BTF. */
     private static int socketStorage(Arena arena) {
         int[] header = {0x0001_eb9f, 24, 0, 32, 32, 4};
         int[] key = {1, 1 << 24, Integer.BYTES, Integer.SIZE};
@@ -136,7 +165,7 @@ public final class SendDeadline implements AutoCloseable {
         }
     }
 
-    private static long[] program(int map, int marks, long mark, long token) {
+    private static long[] program(int map, int marks, long mark, long stamp) {
         return new long[] {
             step(0xbf, 6, 1, 0, 0), // r6 = the packet
             step(0x79, 1, 6, 168, 0),
@@ -182,8 +211,8 @@ public final class SendDeadline implements AutoCloseable {
             step(0x1d, 2, 7, 12, 0), // if r2 == r7, pass
             step(0x62, 8, 0, 0, (int) mark),
             step(0x62, 8, 0, 4, (int) (mark >> 32)), // the mark goes to r8,
-            step(0x62, 8, 0, 8, (int) token),
-            step(0x62, 8, 0, 12, (int) (token >> 32)), // and then the token
+            step(0x62, 8, 0, 8, (int) stamp),
+            step(0x62, 8, 0, 12, (int) (stamp >> 32)), // and then the stamp
             step(0x18, 1, 1, 0, marks),
             0,
             step(0xbf, 2, 9, 0, 0),

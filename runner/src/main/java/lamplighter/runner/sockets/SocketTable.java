@@ -99,10 +99,10 @@ public final class SocketTable implements AutoCloseable {
             long delivered) {}
 
     /**
-     * @param token what follows its mark, or 0 if it has none
+     * @param stamp what follows its mark, or 0 if it has none
      * @param id the kernel's name for it, which no later socket has
      */
-    record Connection(InetSocketAddress address, Entry entry, long token, byte family, ByteBuffer id) {}
+    record Connection(InetSocketAddress address, Entry entry, long stamp, byte family, ByteBuffer id) {}
 
     public SocketTable() {
         this(null);
@@ -176,7 +176,7 @@ public final class SocketTable implements AutoCloseable {
                         Entry entry = entryAt(at);
                         var address = new InetSocketAddress(entry.address(), portAt(at, PORT));
                         var id = ByteBuffer.allocate(ID_BYTES).put(0, bytes, at + ID, ID_BYTES);
-                        found.add(new Connection(address, entry, tokenAt(at, mark), family, id));
+                        found.add(new Connection(address, entry, stampAt(at, mark), family, id));
                     });
         }
         return found;
@@ -270,7 +270,7 @@ public final class SocketTable implements AutoCloseable {
     }
 
     /** The mark is long enough to be told from whatever else programs keep there. */
-    private long tokenAt(int start, long mark) {
+    private long stampAt(int start, long mark) {
         for (int at = start + ATTRIBUTES; at < start + bytes.getInt(start); at += aligned(bytes.getShort(at))) {
             if (bytes.getShort(at + Short.BYTES) == INET_DIAG_SK_BPF_STORAGES) {
                 return IntStream.rangeClosed(at, at + bytes.getShort(at) - 2 * Long.BYTES)

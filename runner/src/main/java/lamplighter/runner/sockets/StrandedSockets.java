@@ -3,7 +3,6 @@ package lamplighter.runner.sockets;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Sets;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +64,7 @@ public final class StrandedSockets implements AutoCloseable {
         boolean frozen = isFrozen.getAsBoolean();
         // A busy machine has many open sockets, and none is marked while the lease runs.
         held = table.closing(mark, frozen || !held.isEmpty()).stream()
-                .filter(socket -> socket.token() != 0)
+                .filter(socket -> socket.stamp() != 0)
                 .toList();
         before.forEach(this::redialIfGone); // After the listing, or one that went meanwhile would be forgotten.
         heldForGood(held).forEach(table::reset);
@@ -107,9 +106,10 @@ public final class StrandedSockets implements AutoCloseable {
         }
         try {
             Set<Long> living = own.parent().idsInUse();
-            Set<Long> tokens = Sets.union(own.parent().ids(), sendsFreely.getAsBoolean() ? lastCgroups : Set.of());
+            Set<Long> all = own.parent().ids();
             return sockets.stream()
-                    .filter(socket -> !living.contains(socket.entry().cgroup()) && !tokens.contains(socket.token()));
+                    .filter(socket -> !living.contains(socket.entry().cgroup())
+                            && SendDeadline.isShutForGood(socket.stamp(), all));
         } catch (UncheckedIOException _) {
             return Stream.empty(); // The next look tries again.
         }

@@ -277,10 +277,15 @@ class LateDataTest {
         }
     }
 
+    /** The states leave out a redial, which has the same ports. */
     private String appsSocket() throws IOException {
         String ends = "sport = " + busy.getPort() + " and dport = " + busy.getLocalPort();
         return new String(
-                new ProcessBuilder("ss", "-Htno", ends).start().getInputStream().readAllBytes(), UTF_8);
+                new ProcessBuilder("ss", "-Htno", "state", "established", "state", "fin-wait-1", ends)
+                        .start()
+                        .getInputStream()
+                        .readAllBytes(),
+                UTF_8);
     }
 
     private void awaitTheSocketsTimeout() throws Exception {
