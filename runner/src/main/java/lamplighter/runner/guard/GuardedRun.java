@@ -18,7 +18,6 @@ import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
-import lamplighter.runner.run.Members;
 import lamplighter.runner.run.Run;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * RUNNING -> ASKED    told to stop, after its kind has started it
  * any     -> KILLED   told to, or it has ended, or it has had its time to stop
- * KILLED  -> EMPTY    its enclosure has no process
- * EMPTY   -> GONE     its sockets have sent their data or been reset
+ * KILLED  -> GONE     its enclosure is empty
  * </pre>
  */
 final class GuardedRun implements LiveRun {
@@ -48,17 +46,11 @@ final class GuardedRun implements LiveRun {
         RUNNING,
         ASKED,
         KILLED,
-        EMPTY,
         GONE
-    }
-
-    interface Sockets {
-        void settle(Run run, Members members, Runnable then);
     }
 
     private final Run run;
     private final Enclosures enclosures;
-    private final Sockets sockets;
     private final Scheduler thread;
     private final Consumer<ToAgent> agent;
     private final List<Runnable> cleanUps = new ArrayList<>();
@@ -79,10 +71,9 @@ final class GuardedRun implements LiveRun {
     private Timer nextLook = Timer.NONE;
     private Timer deadline = Timer.NONE;
 
-    GuardedRun(Run run, Enclosures enclosures, Sockets sockets, Scheduler thread, Consumer<ToAgent> agent) {
+    GuardedRun(Run run, Enclosures enclosures, Scheduler thread, Consumer<ToAgent> agent) {
         this.run = run;
         this.enclosures = enclosures;
-        this.sockets = sockets;
         this.thread = thread;
         this.agent = agent;
     }
@@ -141,7 +132,7 @@ final class GuardedRun implements LiveRun {
     }
 
     private boolean isKilled() {
-        return phase != Phase.RUNNING && phase != Phase.ASKED;
+        return phase == Phase.KILLED || phase == Phase.GONE;
     }
 
     @Override
@@ -155,7 +146,7 @@ final class GuardedRun implements LiveRun {
         if (phase == Phase.RUNNING) {
             endIfOutOfMemory(); // A script may exit with 0 all the same.
             ended(Ending.exited(status));
-        } else if (phase == Phase.ASKED || phase == Phase.KILLED) {
+        } else if (phase != Phase.GONE) {
             watch(FIRST_PAUSE);
         }
     }
@@ -349,24 +340,15 @@ final class GuardedRun implements LiveRun {
         if (enclosure != null && !enclosure.isEmpty() && !hasOnlyCarriersLeft(enclosure)) {
             nextLook = thread.after(pause, () -> watch(Spans.min(LONGEST_PAUSE, pause.multipliedBy(2))));
         } else if (phase == Phase.KILLED) {
-            phase = Phase.EMPTY;
-            if (enclosure == null) {
-                gone();
-            } else {
-                sockets.settle(run, enclosure.members(), this::gone);
+            phase = Phase.GONE;
+            cleanUps.forEach(Runnable::run);
+            if (enclosure != null) {
+                enclosure.remove();
             }
+            agent.accept(new ToAgent.Gone(run.id(), ending));
         } else {
             ended(ending);
         }
-    }
-
-    private void gone() {
-        phase = Phase.GONE;
-        cleanUps.forEach(Runnable::run);
-        if (enclosure != null) {
-            enclosure.remove();
-        }
-        agent.accept(new ToAgent.Gone(run.id(), ending));
     }
 
     private boolean hasOnlyCarriersLeft(Enclosure inside) {

@@ -13,7 +13,6 @@ import lamplighter.runner.commands.Command;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
-import lamplighter.runner.run.Members;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunKind;
 import lamplighter.runner.sockets.StrandedSockets;
@@ -138,17 +137,9 @@ final class Runs {
     }
 
     private GuardedRun add(Run run) {
-        var live = new GuardedRun(run, enclosures, this::settle, thread, this::report);
+        var live = new GuardedRun(run, enclosures, thread, this::report);
         runs.put(run.id(), live);
         return live;
-    }
-
-    private void settle(Run run, Members members, Runnable then) {
-        if (sockets != null && members instanceof Members.OfCgroup cgroup) {
-            sockets.settle(cgroup, run.port(), settings.stopTimeout(), () -> thread.execute(then));
-        } else {
-            then.run();
-        }
     }
 
     private static void attempt(LiveRun live, Step step) {

@@ -60,7 +60,6 @@ public final class SocketTable implements AutoCloseable {
     private static final int TYPE = 4;
     private static final int FAMILY = 16;
     private static final int STATE = 17;
-    private static final int RETRIES = 19;
     private static final int ID = 20;
     private static final int ID_BYTES = 48;
     private static final int PORT = 20;
@@ -103,8 +102,7 @@ public final class SocketTable implements AutoCloseable {
      * @param stamp what follows its mark, or 0 if it has none
      * @param id the kernel's name for it, which no later socket has
      */
-    record Connection(
-            InetSocketAddress address, Entry entry, long stamp, boolean isUnanswered, byte family, ByteBuffer id) {}
+    record Connection(InetSocketAddress address, Entry entry, long stamp, byte family, ByteBuffer id) {}
 
     public SocketTable() {
         this(null);
@@ -178,8 +176,7 @@ public final class SocketTable implements AutoCloseable {
                         Entry entry = entryAt(at);
                         var address = new InetSocketAddress(entry.address(), portAt(at, PORT));
                         var id = ByteBuffer.allocate(ID_BYTES).put(0, bytes, at + ID, ID_BYTES);
-                        found.add(new Connection(
-                                address, entry, stampAt(at, mark), bytes.get(at + RETRIES) > 0, family, id));
+                        found.add(new Connection(address, entry, stampAt(at, mark), family, id));
                     });
         }
         return found;

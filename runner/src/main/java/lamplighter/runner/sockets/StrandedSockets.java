@@ -1,24 +1,17 @@
 package lamplighter.runner.sockets;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import lamplighter.node.BootClock;
-import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.linux.FollowedProcess;
 import lamplighter.runner.linux.SendDeadline;
@@ -61,39 +54,6 @@ public final class StrandedSockets implements AutoCloseable {
         var sockets = new StrandedSockets(own, data, isFrozen, sendsFreely);
         var _ = sockets.thread.scheduleWithFixedDelay(sockets::look, LOOK_GAP_SECONDS, LOOK_GAP_SECONDS, SECONDS);
         return sockets;
-    }
-
-    /**
-     * For a run with no process left. Calls back, on any thread, once its sockets have sent their data or been reset.
-     *
-     * @param port the one that it served, whose replies go only to the box
-     * @param patience how long a peer may leave every packet unanswered
-     */
-    public void settle(Members.OfCgroup run, int port, Duration patience, Runnable then) {
-        Set<Long> cgroups = new Cgroup(run.folder(), run.legacy()).ids();
-        thread.execute(() -> settle(cgroups, port, patience, new HashMap<>(), then));
-    }
-
-    private synchronized void settle(
-            Set<Long> cgroups, int port, Duration patience, Map<ByteBuffer, LocalTick> heard, Runnable then) {
-        List<Connection> left = table.closing(mark, false).stream()
-                .filter(socket ->
-                        socket.entry().undelivered() > 1 && socket.address().getPort() != port)
-                .filter(socket -> cgroups.contains(socket.entry().cgroup()))
-                .toList();
-        if (left.isEmpty() || isFrozen.getAsBoolean()) {
-            then.run();
-            return;
-        }
-        LocalTick now = BootClock.now();
-        for (Connection socket : left) {
-            if (heard.merge(socket.id(), now, (last, _) -> socket.isUnanswered() ? last : now)
-                    .plus(patience)
-                    .isBefore(now)) {
-                end(socket);
-            }
-        }
-        var _ = thread.schedule(() -> settle(cgroups, port, patience, heard, then), 100, MILLISECONDS);
     }
 
     private synchronized void look() {
