@@ -12,10 +12,11 @@ A list in the guard's memory would not do, since boxes that share a parent cgrou
 | outage, with the case rebuilt | before | after |
 |---|---|---|
 | 15 s | 191 events, and a reset | 600 |
-| 40 s and 90 s | not run | 600 |
+| 40 s, 90 s and 200 s | not run | 600 |
+| 280 s | not run | 191, and a reset |
 
 **Cost.** A stopped app's session keeps its locks during a lapse, as a frozen app's does. Its data goes on at TCP's next try, since no process has a descriptor by which to [wake it](G512-outage-restarts-a-sending-app.md).
 
-**What is left.** The kernel gives up a closed socket that can send nothing for about 100 s, as it does in a cut. Letting that data pass during the lapse would bring back G440: the box cannot tell whether a successor runs.
+**What is left.** The kernel gives up a closed socket that can send nothing, as it does in a cut. Here its last try came after 250 s. Letting that data pass during the lapse would bring back G440: the box cannot tell whether a successor runs.
 
 **Test.** `LateDataTest.unlessItResumes`, `andThoughItsBoxLeavesAsItResumes` and `ifItCannotResume…`. `aStoppedAppsDataOutlastsALapseOfAnyLength` is expected to fail.
