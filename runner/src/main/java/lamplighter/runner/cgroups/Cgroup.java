@@ -56,7 +56,7 @@ public record Cgroup(String unified, Map<String, String> legacy) {
     /** A number for its path, which is another in each cgroup namespace. Unlike an id, it outlasts a restart of a service. */
     public long mark() {
         try {
-            String place = Files.readSymbolicLink(Path.of("/proc/self/ns/cgroup")) + unified;
+            String place = Files.readSymbolicLink(Path.of("/proc/self/ns/cgroup")) + " " + unified;
             return Hashing.farmHashFingerprint64().hashUnencodedChars(place).asLong();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
