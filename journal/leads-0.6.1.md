@@ -26,7 +26,6 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | A `cluster move` or `upgrade` that stalls before its first read does not look at what followed it, as the commands of G491 do. | `ClusterMove`, `Upgrade` |
 | By reading: a box that is cut off as a version first serves never stores its pin, so its heir may run another build. | `HeldDefinitions.note` |
 | By reading: in a registry's outage, balancing may move running apps to a new box that cannot fetch their images. | `warden/placement` |
-| Whether an acknowledged upload whose sender has left reaches the old app after a confirmed removal or move is untested. | G552 |
 | By reading: deploys whose images are at hand have no limit at a hung registry. | `Preparer.fetchForDeploy`, G479 |
 | For the next fix of G478: a slot that waits over 10 s for a fetch counts as deserted, so another class may take it. A deploy to a pool with no live box was not tried. | `Dealer.SPOKEN_FOR` |
 | Beneath dumb-init, `app & ...; exec cat` loses most last commits. Its control failed too, so it may be dumb-init's own second signal. | `more-stops`, `Termination` |

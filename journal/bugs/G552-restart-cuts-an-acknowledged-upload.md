@@ -11,9 +11,26 @@ A cut ends only the counting. To close the connection too would lose a body that
 
 **Tried.** The first version had no bound on a stalled delivery. By reading, an app that neither reads nor closes would then have stayed awake for as long as a reply may be silent.
 
-**Cost.** A stop waits for such a body as for any open request, within the drain timeout. If the app keeps its connection open after the end of its input, the request counts for up to 5 s after delivery.
+**Cost.** A stop waits for such a body as for any open request, within the drain timeout. If the app keeps its connection open after the end of its input, the request counts for up to the drain timeout after delivery.
 
 **Test.** `ChunkedUploadTest.andForOneThatWasAcknowledgedThoughItsSenderHasLeft` fails without the fix, and replaces the script in `testing/open-bugs`. `butNoLongerThanTheDrainTimeout` and `oneThatTheAppNeverReadsStopsCounting` hold the bounds.
-No test has a deploy or a move. The script is `restart-cuts-an-acknowledged-upload`.
+The script is `restart-cuts-an-acknowledged-upload`.
 
-**Still open.** An independent test found that a restart still cuts such an upload of up to 32 KiB. By reading, `Attempt` leaves small bodies out. It has no test yet; the script is `restart-cuts-a-small-acknowledged-upload`.
+## Small bodies
+
+An independent test found that a restart still cut such an upload of up to 32 KiB. On real processes, bodies of 1,000 and 30,000 bytes that were read in 7 s were lost.
+`Attempt` left small bodies out. Also, any delivery ended 5 to 10 s after the app's socket had the body, whether or not the app had read it.
+
+**Fix.** A small body is delivered too, if its reply had not ended. A silent app keeps the connection for as long as its request counts. It sees the end of its input at once.
+If it goes on writing after a small upload, it gets a reset, since that is how a stream learns that its visitor has gone.
+
+**Cost.** Such a stream's writes failed after 0.52 s, against 0.04 s. An app that neither writes nor closes counts as busy for one drain timeout more. A request whose reply ends costs nothing more.
+So nothing waits for an app that ends its reply, or goes on with it, and reads a small body later. The box cannot tell that from any other work after a reply.
+
+**Test.** `UploadIT.aRestartAMoveAndADeployWaitForASmallAcknowledgedUploadWhoseSenderHasLeft`, whose restart fails without the fix.
+`UploadTest.aSilentAppKeepsItsConnectionForAsLongAsItIsAwaited` and `anAppThatStreamsItsReplyToASmallUploadLearnsThatTheVisitorHasLeft` hold the two sides.
+
+## A hostname's removal
+
+On real processes, a removal waited for a body that was read in 7 s. With one that took longer than the drain timeout, it was confirmed after 12 s, while the app was still reading.
+That request had reached the app, and had been answered, before the removal began, and it gets the drain timeout like any other. This was left as it is: to cut the rest would lose acknowledged data.

@@ -102,6 +102,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         """Answers the SHA-256 of the body."""
+        if self.path == "/acknowledge":
+            self._acknowledge()
+            return
         digest = hashlib.sha256()
         left = int(self.headers["Content-Length"])
         while left > 0 and (chunk := self.rfile.read(min(left, CHUNK))):
@@ -117,6 +120,18 @@ class Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
+
+    def _acknowledge(self) -> None:
+        """Begins a 200, and reads the body only once the test has made the file PROBE_LOG.read."""
+        log = os.environ["PROBE_LOG"]
+        self.send_response(200)
+        self.send_header("Content-Length", "2")
+        self.end_headers()
+        while not os.access(log + ".read", os.F_OK):
+            time.sleep(TICK_S)
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        record(log, identity(), f"stored-{len(body)}")
+        self.wfile.write(b"ok")
 
     def _environment(self, pid: int) -> None:
         """Says only whether that process's environment can be read."""

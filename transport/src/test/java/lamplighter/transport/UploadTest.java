@@ -5,6 +5,7 @@ import static lamplighter.transport.RelayTest.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Path;
@@ -12,10 +13,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import lamplighter.transport.http.ClientKind;
+import lamplighter.transport.http.FullUploadRoom;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Observer;
 import org.junit.jupiter.api.AutoClose;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** It is for the app to say whether it wants a body, and the client hears what it says. */
 class UploadTest {
@@ -167,16 +167,106 @@ class UploadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G475-sender-leaves-on-the-status.md", withExceptions = AssertionError.class)
     void thatBodyArrivesThoughOthersHaveTakenAllTheRoom(@TempDir Path folder) throws Exception {
-        var field = Class.forName("lamplighter.transport.http.Outbound").getDeclaredField("ROOM_FOR_UNSENT");
-        field.setAccessible(true);
-        var room = (Semaphore) field.get(null);
-        int taken = room.drainPermits();
-        try (var app = acknowledgeSpooledBodyWhoseSenderLeaves(folder, () -> {})) {
+        try (var _ = new FullUploadRoom();
+                var app = acknowledgeSpooledBodyWhoseSenderLeaves(folder, () -> {})) {
             assertThat(app.rest().length()).isEqualTo(32 << 20);
-        } finally {
-            room.release(taken);
+        }
+    }
+
+    @Test
+    void aStatusWaitsWhileThereIsNoRoomForWhatTheKernelHolds() throws Exception {
+        try (var client = clientWithLargeBuffer()) {
+            var status = new FutureTask<>(() -> client.head().status());
+            Thread.startVirtualThread(status);
+            Thread sender = Thread.startVirtualThread(() -> upload(client, 128, 0));
+            try (var app = chain.accept()) {
+                app.head();
+                try (var _ = new FullUploadRoom()) {
+                    sender.join(5000); // The buffers fill.
+                    app.send("HTTP/1.1 200 OK\nContent-Length: 2\n\n");
+                    assertThatThrownBy(() -> status.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+                }
+                assertThat(status.get()).isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    void butNotForASenderThatWaitsForIt() throws Exception {
+        try (var _ = new FullUploadRoom();
+                var client =
+                        clientWithLargeBuffer().send("PUT / HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n1\na\n");
+                var app = chain.accept()) {
+            app.head();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n1\n" + app.chunk() + "\n");
+
+            assertThat(client.head().status()).isEqualTo(200);
+            assertThat(client.chunk()).isEqualTo("a");
+        }
+    }
+
+    /** As earlier uploads would have left its connection at the edge. */
+    private RawClient clientWithLargeBuffer() throws IOException {
+        return new RawClient(chain.edgeRelay.listen(Chain.ANY_PORT, channel -> {
+            channel.config().setOption(ChannelOption.SO_RCVBUF, 1 << 20);
+            chain.edgeRelay.serve(channel);
+        }));
+    }
+
+    @Test
+    void aSilentAppKeepsItsConnectionForAsLongAsItIsAwaited() throws Exception {
+        var closed = awaitDeliveriesForEver();
+        var client = chain.client().send("PUT / HTTP/1.1\nHost: a\nContent-Length: 40000\n\n" + "x".repeat(40_000));
+        try (var app = chain.accept()) {
+            app.read();
+            app.send("HTTP/1.1 200 OK\nContent-Length: 2\n\n");
+            client.head();
+            client.close();
+
+            assertThatThrownBy(() -> closed.get(12, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        }
+        assertThat(closed).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    /** Returns the close of the app's connection. */
+    private CompletableFuture<Void> awaitDeliveriesForEver() {
+        var closed = new CompletableFuture<Void>();
+        chain.onBox = exchange -> {
+            exchange.observe(new Observer() {
+                @Override
+                public boolean awaitsDelivery() {
+                    return true;
+                }
+
+                @Override
+                public void deliveryEnded() {
+                    closed.complete(null);
+                }
+            });
+            exchange.forward(chain.app);
+        };
+        return closed;
+    }
+
+    @Test
+    void anAppThatStreamsItsReplyToASmallUploadLearnsThatTheVisitorHasLeft() throws Exception {
+        var _ = awaitDeliveriesForEver();
+        var client = chain.client().send("POST / HTTP/1.1\nHost: a\nContent-Length: 2\n\nhi");
+        try (var app = chain.accept()) {
+            app.head();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n");
+            client.head();
+            client.close();
+
+            assertThat(app.rest()).isEqualTo("hi");
+            assertThatThrownBy(() -> {
+                        for (int i = 0; i < 300; i++) {
+                            app.send("1\na\n");
+                            Thread.sleep(100);
+                        }
+                    })
+                    .isInstanceOf(SocketException.class);
         }
     }
 

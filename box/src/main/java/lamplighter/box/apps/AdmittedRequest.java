@@ -305,6 +305,11 @@ final class AdmittedRequest extends AppRequest implements Observer {
     }
 
     @Override
+    public boolean awaitsDelivery() {
+        return delivering;
+    }
+
+    @Override
     public void deliveryEnded() {
         stopAwaitingDelivery();
     }

@@ -67,6 +67,7 @@ final class Attempt {
     private @Nullable Object replysEnd;
     private boolean reusable;
     private boolean acceptsUpload;
+    private UploadRoom.@Nullable Claim room;
 
     private boolean endsByClosing;
     private boolean resetEndsReply;
@@ -278,6 +279,10 @@ final class Attempt {
                 if (endsByClosing) {
                     exchange.replyEndsByClosing();
                 }
+                if (acceptsUpload && !upload.hasEnded() && !upload.isSmall()) {
+                    room = exchange.newClaim();
+                    claimRoom();
+                }
                 reply.send(head);
             } else {
                 // It leaves with its end, or the next hop could reuse a connection that is still busy.
@@ -285,6 +290,29 @@ final class Attempt {
             }
             exchange.updateFlow();
         }
+    }
+
+    /** Keeps the claim of an acknowledged upload up to date, and lets its reply go once it has room. */
+    void claimRoom() {
+        if (room != null && outbound != null) {
+            boolean waited = awaitsRoom();
+            room.update(outbound.unsentBytes(), upload.unreadBytes());
+            if (waited && !awaitsRoom()) {
+                exchange.resumeReply();
+            }
+        }
+    }
+
+    /** Once a second. */
+    void checkRoom() {
+        if (room != null) {
+            room.shrinkEmptyBuffer();
+            claimRoom();
+        }
+    }
+
+    boolean awaitsRoom() {
+        return room != null && !room.isGranted();
     }
 
     /** A server that leaves a body unread may take it for another request, and answer that. */
@@ -390,6 +418,9 @@ final class Attempt {
         if (state == State.OVER) {
             return;
         }
+        if (replied && awaitsRoom()) {
+            loop.execute(exchange::resumeReply);
+        }
         State was = state;
         boolean wasUnanswered = state == State.SENT || state == State.CONTINUED;
         state = State.OVER;
@@ -406,16 +437,12 @@ final class Attempt {
             return;
         }
         boolean keeps = replied && reusable && upload.hasEnded() && connection.isClean() && upstream.mayReuse();
-        if (!keeps && acceptsUpload && upload.hasEnded() && !upload.isSmall()) {
-            // Its sender may have left on hearing the status, with megabytes still on their way.
-            Runnable closeSpool = upload.handOverSpool();
-            exchange.deliveryBegan(connection);
-            loop.deliver(connection, () -> {
-                closeSpool.run();
-                loop.acquirer().forget(this);
-                exchange.deliveryEnded();
-            });
+        if (!keeps && acceptsUpload && upload.hasEnded() && !(replied && upload.isSmall())) {
+            deliver(connection);
             return;
+        }
+        if (room != null) {
+            room.release();
         }
         loop.acquirer().forget(this);
         // Not with part of a spool unsent: see Outbound.isClean.
@@ -427,6 +454,28 @@ final class Attempt {
             loop.acquirer().giveBack(connection);
         } else {
             connection.retire();
+        }
+    }
+
+    /** Its sender may have left on hearing the status, with the body unread, or megabytes of it still on their way. */
+    private void deliver(Outbound connection) {
+        UploadRoom.Claim claim = room == null ? exchange.newClaim() : room;
+        claim.update(connection.unsentBytes(), 0);
+        Runnable closeSpool = upload.handOverSpool();
+        exchange.deliveryBegan(connection);
+        loop.awaitDelivery(connection, () -> {
+            claim.release();
+            closeSpool.run();
+            loop.acquirer().forget(this);
+            exchange.deliveryEnded();
+        });
+        // With no room, its sender has heard nothing.
+        if (connection.isBroken() || !claim.isGranted()) {
+            connection.close();
+        } else if (upload.isSmall()) {
+            connection.closeOnceRead(exchange::awaitsDelivery);
+        } else {
+            connection.closeOnceDelivered(loop.limits().quiet(), exchange::awaitsDelivery);
         }
     }
 }

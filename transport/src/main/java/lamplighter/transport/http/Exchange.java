@@ -329,9 +329,25 @@ public final class Exchange {
         if (expectation.awaitsApp() && upload.isCommitted()) {
             askForBody(); // The client has stopped waiting, and the edge holds the rest back until it hears.
         }
+        claimRoom();
         if (last) {
             reply.stopAwaitingUpload();
         }
+    }
+
+    UploadRoom.Claim newClaim() {
+        return UploadRoom.OF_PROCESS.new Claim(inbound.channel(), app);
+    }
+
+    private void claimRoom() {
+        if (attempt != null) {
+            attempt.claimRoom();
+        }
+    }
+
+    /** Whether the reply must wait, because the upload that it acknowledges could not be kept if its sender left. */
+    boolean awaitsRoom() {
+        return attempt != null && attempt.awaitsRoom();
     }
 
     void receivedInTunnel(ByteBuf bytes) {
@@ -465,6 +481,9 @@ public final class Exchange {
 
     /** While it waits to be forwarded, its handler keeps the time. */
     void checkTimeouts(long now) {
+        if (attempt != null) {
+            attempt.checkRoom();
+        }
         reportReading(now);
         long still = now - progressedAt;
         Limits limits = loop.limits();
@@ -528,6 +547,10 @@ public final class Exchange {
 
     void deliveryBegan(Outbound connection) {
         observer.deliveryBegan(connection::tookBytesWithin);
+    }
+
+    boolean awaitsDelivery() {
+        return observer.awaitsDelivery();
     }
 
     void deliveryEnded() {

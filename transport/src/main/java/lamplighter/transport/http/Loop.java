@@ -76,9 +76,9 @@ final class Loop {
     }
 
     /** An acknowledged upload goes on after its exchange, and a drain waits for it. */
-    void deliver(Outbound connection, Runnable closed) {
+    void awaitDelivery(Outbound connection, Runnable closed) {
         deliveries++;
-        connection.closeOnceDelivered(limits.quiet(), () -> {
+        var _ = connection.channel.closeFuture().addListener(_ -> {
             closed.run();
             deliveries--;
             checkDrained();

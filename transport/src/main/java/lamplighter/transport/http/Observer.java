@@ -64,6 +64,11 @@ public interface Observer {
     /** Before {@link #ended}: an upload that the upstream has acknowledged goes on, whatever becomes of its exchange. */
     default void deliveryBegan(Predicate<Duration> movedWithin) {}
 
+    /** Whether an app that has all of that upload may still be reading it. Its connection stays open meanwhile, unless it writes. */
+    default boolean awaitsDelivery() {
+        return false;
+    }
+
     /** That upload's connection has closed, before or after {@link #ended}. */
     default void deliveryEnded() {}
 

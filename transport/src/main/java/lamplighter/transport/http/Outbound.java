@@ -7,14 +7,14 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.util.internal.PlatformDependent;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.NotYetConnectedException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +26,8 @@ final class Outbound extends Connection {
     /** When a peer closes, all that the kernel holds is read at once, whether or not the client takes any. */
     private static final int APP_RECEIVE_BYTES = 128 * 1024;
 
-    /** For all uploads whose senders have gone, since nothing slows those down. */
-    private static final Semaphore ROOM_FOR_UNSENT =
-            new Semaphore(Math.clamp(PlatformDependent.maxDirectMemory() / 4, 0, Integer.MAX_VALUE));
+    /** In place of {@link #LINGER} after a small upload, whose reply may well be a stream that nobody wants. */
+    private static final Duration BRIEF_LINGER = Duration.ofMillis(250);
 
     private final Pool pool;
     private final Upstream upstream;
@@ -38,6 +37,8 @@ final class Outbound extends Connection {
     private boolean broken;
     private boolean inputIntact = true;
     private boolean lingering;
+    private boolean peerWrote;
+    private @Nullable Future<?> nextLook;
     private @Nullable UnwantedReply unwanted;
     private long idleSince;
     private long pausedAt;
@@ -123,19 +124,32 @@ final class Outbound extends Connection {
         return waiting != null && waiting.totalPendingWriteBytes() == 0 && !broken;
     }
 
-    private int unsentBytes() {
+    int unsentBytes() {
         ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
         return waiting == null ? 0 : Math.toIntExact(waiting.totalPendingWriteBytes());
     }
 
-    /** Closes gently once the peer has all that was written, or has taken none for that long. Closes at once if there is no room. */
-    void closeOnceDelivered(Duration patience, Runnable closed) {
-        var _ = channel.closeFuture().addListener(_ -> closed.run());
-        int unsent = unsentBytes();
-        if (!broken && ROOM_FOR_UNSENT.tryAcquire(unsent)) {
-            var _ = channel.closeFuture().addListener(_ -> ROOM_FOR_UNSENT.release(unsent));
-            closeGently(patience);
+    /** Closes gently once the peer has all that was written, or has taken none for that long. A silent peer has as long as it is awaited. */
+    void closeOnceDelivered(Duration patience, BooleanSupplier awaited) {
+        beginLingering();
+        linger(patience, awaited);
+    }
+
+    /** The same after a small upload. A peer that goes on with its reply soon learns from a reset that nobody listens. */
+    void closeOnceRead(BooleanSupplier awaited) {
+        unwanted = upstream.isBox() ? null : new UnwantedReply(() -> {});
+        beginLingering();
+        lookAgain(BRIEF_LINGER, () -> {
+            peerWrote = false; // What follows a head at once may have crossed its client's close.
+            lingerBriefly(awaited);
+        });
+    }
+
+    private void lingerBriefly(BooleanSupplier awaited) {
+        if (isTaking(LINGER) || (!peerWrote && awaited.getAsBoolean())) {
+            lookAgain(BRIEF_LINGER, () -> lingerBriefly(awaited));
         } else {
+            resetOnClose(peerWrote);
             close();
         }
     }
@@ -162,22 +176,41 @@ final class Outbound extends Connection {
 
     /** Discards input until the peer closes too, since a reset could destroy what it has yet to read. */
     void closeGently() {
-        closeGently(Duration.ZERO);
+        closeOnceDelivered(Duration.ZERO, () -> false);
     }
 
-    private void closeGently(Duration patience) {
+    private void beginLingering() {
         attempt = null;
         lingering = true;
         setReading(true);
         shutOutput(() -> {});
-        linger(patience);
+        var _ = channel.closeFuture().addListener(_ -> {
+            if (nextLook != null) {
+                nextLook.cancel(false);
+            }
+        });
     }
 
-    private void linger(Duration patience) {
-        boolean isTaking = (unsentBytes() > 0 || isDelivering()) && tookBytesWithin(patience);
-        Runnable next = isTaking ? () -> linger(patience) : this::close;
-        var deadline = channel.eventLoop().schedule(next, LINGER.toNanos(), TimeUnit.NANOSECONDS);
-        var _ = channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    private void linger(Duration patience, BooleanSupplier awaited) {
+        boolean wasTaking = isTaking(patience);
+        peerWrote = false;
+        lookAgain(LINGER, () -> {
+            if (wasTaking || (!peerWrote && awaited.getAsBoolean())) {
+                linger(patience, awaited);
+            } else {
+                close();
+            }
+        });
+    }
+
+    private boolean isTaking(Duration patience) {
+        return (unsentBytes() > 0 || isDelivering()) && tookBytesWithin(patience);
+    }
+
+    private void lookAgain(Duration after, Runnable look) {
+        if (channel.isOpen()) {
+            nextLook = channel.eventLoop().schedule(look, after.toNanos(), TimeUnit.NANOSECONDS);
+        }
     }
 
     void close() {
@@ -191,6 +224,7 @@ final class Outbound extends Connection {
         if (attempt != null) {
             attempt.received(piece);
         } else {
+            peerWrote = true;
             // If nothing was asked, it is a box's farewell or an app's stray bytes.
             boolean readsOn = unwanted == null ? lingering : unwanted.received(piece);
             ReferenceCountUtil.release(piece);

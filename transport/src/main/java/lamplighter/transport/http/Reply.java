@@ -126,7 +126,7 @@ final class Reply {
     }
 
     private void pass(Object piece) {
-        if (held == null && exchange.replyMayLeave()) {
+        if (held == null && !exchange.awaitsRoom() && exchange.replyMayLeave()) {
             if (piece instanceof HttpResponse head && !isInterim(head)) {
                 exchange.replying(head);
             }

@@ -175,6 +175,14 @@ final class Upload {
         return ended;
     }
 
+    /** The most that may yet come. */
+    long unreadBytes() {
+        if (ended) {
+            return 0;
+        }
+        return chunked ? Long.MAX_VALUE : statedBytes - receivedBytes;
+    }
+
     long receivedBytes() {
         return receivedBytes;
     }
