@@ -161,17 +161,8 @@ final class Runs {
     private void closeIfAllGone() {
         if (whenAllGone != null && runs.isEmpty()) {
             kind.close();
-            closeOnceRelayed(settings.stopTimeout(), whenAllGone);
-        }
-    }
-
-    private void closeOnceRelayed(Duration left, Runnable done) {
-        if (sockets != null && left.isPositive() && sockets.isRelaying()) {
-            enclosures.setFrozen(false);
-            thread.after(Duration.ofMillis(100), () -> closeOnceRelayed(left.minusMillis(100), done));
-        } else {
             enclosures.close();
-            done.run();
+            whenAllGone.run();
         }
     }
 }

@@ -120,15 +120,6 @@ public final class StrandedSockets implements AutoCloseable {
         lastCgroups.addAll(own.ids());
     }
 
-    /** Whether a process of an ending guard, such as its containers' uplink, is still sending what it may. */
-    public synchronized boolean isRelaying() {
-        return sendsFreely.getAsBoolean()
-                && table.closing(mark, true).stream()
-                        .map(Connection::entry)
-                        .filter(socket -> socket.inode() != 0 && socket.undelivered() > 1)
-                        .anyMatch(socket -> lastCgroups.contains(socket.cgroup()));
-    }
-
     @Override
     public synchronized void close() {
         look();
