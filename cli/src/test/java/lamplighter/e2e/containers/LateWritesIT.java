@@ -24,12 +24,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LateWritesIT {
     /** It notes what its one session sends, and that session's end. */
     private static final String DATABASE = """
-            import contextlib, socket
+            import contextlib, os, socket, time
             server = socket.create_server(("%s", 5432))
             print("up")
             with contextlib.suppress(ConnectionResetError):
                 for line in server.accept()[0].makefile():
                     print(line.strip())
+                    while line.strip() == "wait" and not os.path.exists("go"):
+                        time.sleep(0.1)
             print("ended")
             """.formatted(Machine.OUTSIDE);
 
@@ -166,6 +168,25 @@ class LateWritesIT {
         await().atMost(PATIENCE).until(() -> inContainer("echo $PLACE"), "b"::equals);
 
         if (heal().contains("late")) {
+            throw new Gap();
+        }
+    }
+
+    /** The numbers before "last" overfill the uplink, and those after it push it out of the container's pipe. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G585-box-stop-drops-a-containers-data.md", withExceptions = Gap.class)
+    void aContainersDataReachesASlowReaderThoughItsBoxStops() throws IOException {
+        machine.sh("echo 4096 16384 65536 >/proc/sys/net/ipv4/tcp_wmem");
+        Daemon box = cluster.box("a", "--app-runtime=runc", "--app-image=oci:" + TestImages.layout() + ":shell");
+        await().atMost(PATIENCE).until(() -> inContainer("echo up"), "up"::equals);
+        inContainer("((echo wait; seq 150000; echo last; seq 30000; echo yes >/tmp/sent; sleep 600) | nc "
+                + Machine.OUTSIDE + " 5432) >/dev/null 2>&1 &");
+        await().atMost(PATIENCE).until(() -> inContainer("cat /tmp/sent"), "yes"::equals);
+        terminate(box);
+        Files.createFile(dir.resolve("go"));
+        awaitAtTheDatabase("ended");
+
+        if (!Files.readAllLines(dir.resolve("database")).contains("last")) {
             throw new Gap();
         }
     }
