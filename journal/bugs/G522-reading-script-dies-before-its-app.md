@@ -1,4 +1,4 @@
-# G522: a script that reads its app's output dies first (narrowed)
+# G522: a script that reads its app's output dies first
 
 **Found by** an independent test of [G390's fix](G390-piped-app-loses-its-last-commit.md) (`reading-script-dies-before-its-app`).
 
@@ -10,6 +10,10 @@
 
 **Cost.** The script sees the end of its input before its signal, and runs on for up to 50 ms. An app that it starts again in that time gets no SIGTERM, and is killed after the timeout.
 
-**Still open** for a reader with a handler, or beneath a parent whose handler signals it. Either may be the app, as in `exec app < <(tail -f jobs)`, and would then see its input end before it was asked to save. No fix for it was built.
+**A reader with a handler,** or beneath a parent whose handler signals it, cannot wait. It may be the app, as in `exec app < <(tail -f jobs)`. So its signal keeps its time, and the guard holds a copy of its end of the pipe until the run is gone.
+Once no reader lives, the guard empties the pipe at each look.
 
-**Tests.** `TerminationTest.pipes`. `aReaderWithAHandlerOutlastsTheAppThatIsItsChild` is expected to fail.
+**Cost of that.** Lines written after the reader's exit are dropped, at 64 KiB in 50 ms. A writer that handles SIGTERM, and would exit only at a broken pipe, now takes the whole timeout.
+The copy needs the right to trace the reader, which a box lacks if it is not root and Yama is set above 1, or a seccomp filter refuses `pidfd_getfd`. It then stops such an app as before.
+
+**Test.** `TerminationTest.pipes`. Its line with `SAVE_SECONDS=10` and a FIFO was the expected failure.

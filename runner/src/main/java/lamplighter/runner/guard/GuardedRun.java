@@ -288,6 +288,7 @@ final class GuardedRun implements LiveRun {
                 .filter(process -> !spared.contains((int) process.pid()))
                 .toList();
         termination = new Termination(processes, stopTimeout, stopClock.get());
+        whenGone(termination::releasePipes);
         follow(termination);
     }
 

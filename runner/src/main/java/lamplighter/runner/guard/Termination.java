@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import lamplighter.runner.linux.HeldPipe;
 import lamplighter.runner.linux.Manners;
 import lamplighter.runner.linux.ProcessStat;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,16 @@ import org.jspecify.annotations.Nullable;
  *   <li>It is a daemon that heeds the signal. The same holds, but a script cannot wait for its daemon, so its exit ends no wait.
  *   <li>It is a daemon or background job with no child, and would simply die. An app or script that still waits may need it.
  *   <li>It reads another's output. That one would die of writing to a closed pipe, so it must exit first.
+ *       A reader cannot always wait for its own descendant, so their pipe is also held open from here.
  * </ul>
  *
  * <p>Processes that start later get none, since the app may have started them in order to save.
  */
 final class Termination {
     static final Duration LOOK_GAP = Duration.ofMillis(50);
+
+    /** Each takes a descriptor. */
+    private static final int MOST_HELD = 16;
 
     private final Duration patience;
 
@@ -43,6 +48,9 @@ final class Termination {
 
     /** Parents first. */
     private final List<Member> members = new ArrayList<>();
+
+    /** By name. */
+    private final Map<String, HeldPipe> held = new HashMap<>();
 
     private static final class Member {
         final ProcessHandle process;
@@ -58,6 +66,7 @@ final class Termination {
         /** How many are the topmost or heed the signal, of it and its ancestors. */
         final int rank;
 
+        final @Nullable String standardInput;
         final List<String> outputs;
 
         /** Its own and its descendants'. */
@@ -70,6 +79,7 @@ final class Termination {
         @Nullable
         Member foreground;
 
+        /** Its standard input, if it is to wait for the writers. */
         @Nullable
         String input;
 
@@ -104,7 +114,8 @@ final class Termination {
             isDaemon = parent != null && before.parent() != parent.pid;
             isInBackground = parent != null && before.ignoresInt() && !parent.before.ignoresInt();
             rank = parent == null ? 1 : parent.rank + (heeds ? 1 : 0);
-            input = Manners.stream(pid, 0).orElse(null);
+            standardInput = Manners.stream(pid, 0).orElse(null);
+            input = standardInput;
             outputs = Stream.concat(Manners.stream(pid, 1).stream(), Manners.stream(pid, 2).stream())
                     .toList();
             mayHearFromAbove = parent != null;
@@ -160,6 +171,9 @@ final class Termination {
             for (Member above = member; above != null; above = above.parent) {
                 above.allOutputs.addAll(member.outputs);
                 if (member.outputs.contains(above.input)) {
+                    if (above.pid != member.pid && stat.catchesTerm()) {
+                        holdInputOf(above);
+                    }
                     above.onlyReads = !above.before.catchesTerm() && above.pid != member.pid;
                     if (!above.onlyReads) {
                         above.input = null; // Each would wait for the other.
@@ -186,7 +200,7 @@ final class Termination {
     }
 
     boolean isDone() {
-        return members.stream().noneMatch(Member::waits);
+        return members.stream().noneMatch(Member::waits) && held.isEmpty();
     }
 
     /** Signals those whose wait is over, and says whether there were any. */
@@ -208,6 +222,7 @@ final class Termination {
                 written.addAll(one.outputs);
             }
         }
+        drainPipes();
         if (now.compareTo(readersFreeAt) >= 0) {
             written.clear();
         }
@@ -241,6 +256,26 @@ final class Termination {
             one.mayHearFromAbove = one.parent != null && one.parent.mayPassItOn();
         }
         return sent;
+    }
+
+    private void holdInputOf(Member reader) {
+        if (held.size() < MOST_HELD && !held.containsKey(reader.input)) {
+            HeldPipe.inputOf(reader.pid).ifPresent(pipe -> held.put(reader.input, pipe));
+        }
+    }
+
+    /** Takes the place of the readers that have gone. */
+    private void drainPipes() {
+        held.forEach((name, pipe) -> {
+            if (members.stream().noneMatch(one -> one.lives && name.equals(one.standardInput))) {
+                pipe.drain();
+            }
+        });
+    }
+
+    void releasePipes() {
+        held.values().forEach(HeldPipe::close);
+        held.clear();
     }
 
     private boolean isDue(Member one, Duration now, boolean anAppWaits) {

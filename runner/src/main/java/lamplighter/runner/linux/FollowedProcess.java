@@ -53,7 +53,7 @@ public final class FollowedProcess implements AutoCloseable {
 
     /** How many bytes wait in one of its sockets. Empty unless this process may trace it. */
     public OptionalInt unreadIn(int itsDescriptor) {
-        int copy = SYSCALL.call(PIDFD_GETFD, descriptor, itsDescriptor, 0);
+        int copy = copyOf(itsDescriptor);
         try (var arena = Arena.ofConfined()) {
             MemorySegment count = arena.allocate(JAVA_INT);
             return IOCTL.call(copy, FIONREAD, count.address()) == 0
@@ -66,7 +66,7 @@ public final class FollowedProcess implements AutoCloseable {
 
     /** Has one of its TCP sockets send now what waits in it, as setting its cork does, even to no change. It takes the right to trace. */
     public void push(int itsDescriptor) {
-        int copy = SYSCALL.call(PIDFD_GETFD, descriptor, itsDescriptor, 0);
+        int copy = copyOf(itsDescriptor);
         try (var arena = Arena.ofConfined()) {
             long cork = arena.allocate(JAVA_INT).address();
             long size = arena.allocateFrom(JAVA_INT, Integer.BYTES).address();
@@ -76,6 +76,11 @@ public final class FollowedProcess implements AutoCloseable {
         } finally {
             Linux.close(copy);
         }
+    }
+
+    /** Negative if it fails. */
+    int copyOf(int itsDescriptor) {
+        return SYSCALL.call(PIDFD_GETFD, descriptor, itsDescriptor, 0);
     }
 
     @Override

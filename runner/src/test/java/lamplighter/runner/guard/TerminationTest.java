@@ -88,6 +88,9 @@ class TerminationTest {
                 up sleep 600 | $APP & wait
                 $HELPER | $APP
                 mkfifo pipe; $APP >pipe & up cat <pipe
+                mkfifo pipe; SAVE_SECONDS=10 $APP >pipe & exec $HELPER <pipe
+                mkfifo pipe; LAST_BYTES=500000 $APP >pipe & exec $HELPER <pipe
+                mkfifo pipe; trap 'kill $p; wait $p' TERM; ($APP >pipe & { : >first; exec cat; } <pipe) & p=$!; await first; idle
                 mkfifo pipe; sh -c '$APP; true' >pipe & up cat <pipe
                 exec bash -c '{ : >up; while read -r _; do :; done; } < <($APP)'
                 bash -c '{ : >up; while read -r _; do :; done; } < <($APP)'; true
@@ -211,15 +214,6 @@ class TerminationTest {
     @ExpectedToFail(value = "journal/bugs/G412-sidecar-stops-before-its-app.md", withExceptions = Gap.class)
     void aSidecarWithAHandlerLastsUntilItsAppIsAsked() throws Exception {
         stop(ofHours(1), List.of("sidecar $HELPER; await up; $MASTER waits $APP; true"));
-        if (!hasSaved(0)) {
-            throw new Gap();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G522-reading-script-dies-before-its-app.md", withExceptions = Gap.class)
-    void aReaderWithAHandlerOutlastsTheAppThatIsItsChild() throws Exception {
-        stop(ofHours(1), List.of("mkfifo pipe; SAVE_SECONDS=10 $APP >pipe & exec $HELPER <pipe"));
         if (!hasSaved(0)) {
             throw new Gap();
         }
