@@ -8,6 +8,8 @@
 
 **Tried.** [Waiting a whole timeout](G213-tini-doubles-the-sigterm.md#a-whole-timeout-for-each-wrapper-undone) lost the commits of commoner apps.
 
-**Left to try.** Learn of each delivery from the kernel, by ptrace or the `signal_deliver` tracepoint.
+[Tracing by ptrace](../stopping.md#tracing-undone) ended it, but lost commits that are kept without it. On a box, an app that saves for 1.5 s beneath npm or tini loses 6 of 6.
+
+**Left to try.** The `signal_deliver` tracepoint.
 
 **Test.** `TerminationTest.anAppThatKeepsItsHandlerAndOutlivesItsScriptGetsOneSignal`, expected to fail.

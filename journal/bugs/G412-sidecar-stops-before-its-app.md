@@ -13,4 +13,15 @@ A wrapped script that ends in `sleep infinity & wait` likewise ended without run
 
 **Still open** for a sidecar with a handler or a child, if it is not beneath that wrapper. It looks just like an app. To hold it back would stop the app of `app & postgres` after its database.
 
+**No order of signals serves every script.** Take S beside W, and X beneath W, all with handlers.
+
+| the app | it needs | so |
+|---|---|---|
+| X, and W passes nothing on | S, until it is asked | X is signalled no later than S |
+| S | W, until it is asked | S is signalled no later than W |
+| W | X, while it saves | X is signalled later than W |
+
+The three contradict each other, and the trees look alike before the first signal, to a tracer too. 0.6.0 gave up the third, and this rule gives up the first.
+[Signalling all at once under a tracer](../stopping.md#tracing-undone) saved the first and lost the third, which is now a line of `scriptsAndMasters`.
+
 **Tests.** `TerminationTest.parentsThatPassNothingOn`. `aSidecarWithAHandlerLastsUntilItsAppIsAsked` is expected to fail.

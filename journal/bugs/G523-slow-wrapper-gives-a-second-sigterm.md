@@ -8,6 +8,7 @@
 supervisord acts once a second, which is just the default third, so it can also lose a close race with no other program.
 
 **Tried.** [Waiting a whole timeout](G213-tini-doubles-the-sigterm.md#a-whole-timeout-for-each-wrapper-undone) lost the commits of commoner apps.
+[Tracing by ptrace](../stopping.md#tracing-undone) ended it, but lost commits that are kept without it.
 
 **Left to try.** Pause the wrapper while the app saves. But the wrapper may itself be saving, or be reading the app's output.
 

@@ -62,6 +62,7 @@ class TerminationTest {
                 trap 'forward $p; await asked' TERM; $APP dies & p=$!; idle
                 trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; (up sleep 600)
                 trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; up sleep 600 | cat
+                sidecar $HELPER; trap 'sleep 2; flock -n sidecar true || : >saved; exit' TERM; : >ready; wait
                 trap exit TERM; $APP & idle
                 trap : TERM; : >ready; (up sleep 600); : >saved
                 exec $MASTER forwards $APP
