@@ -17,3 +17,8 @@ The box takes a probe's closed connection for an answer, and could finish in bet
 
 `ContainmentTest.aLoopThatIsLateMakesOneConnectionAtATime` once saw two connections. It was not reproduced, and the code allows two causes. The second request could come two passes after the first, when the loop is prompt again.
 And `parkNanos`, which made the loop late, returns at once if its thread has a permit left over. The test now forwards both requests in one pass, with a sleep between.
+
+## Two Mavens fetched one jar
+
+On a new machine the first `.ci/run` failed in the build: `jackson-databind`'s jar was empty. The build and the lint run side by side, each with many threads, and Maven 3.8 has all who fetch a file share one `.part` (MRESOLVER-25, MNG-7545).
+With three Mavens, an empty repository and a mirror on loopback, 2 rounds of 6 failed or left an empty file. `.mvn/maven.config` now turns resuming off, which gives each fetch its own file. 30 rounds of 30 then passed.
