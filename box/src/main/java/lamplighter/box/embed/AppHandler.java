@@ -35,8 +35,8 @@ record AppHandler(EmbeddedApp app, Ownership ownership, String key) implements H
             app.handle(exchange);
         } catch (RuntimeException | Error e) {
             // The JDK's server closes the connection without a word for an exception, and leaves it open for an error.
-            LOG.log(WARNING, "app " + ownership.app() + " failed on a request", e);
-            throw new IOException(e);
+            LOG.log(WARNING, "app " + ownership.app() + " failed on a request", ownership.withoutSecrets(e));
+            throw new IOException("the app failed");
         }
         if (exchange.getResponseCode() > 0
                 && Long.toString(body.written.get())

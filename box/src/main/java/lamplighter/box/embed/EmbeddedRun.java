@@ -166,7 +166,7 @@ final class EmbeddedRun {
             }
             return "closed";
         } catch (Throwable e) {
-            return "it threw " + e;
+            return "it threw " + ownership.withoutSecrets(e);
         } finally {
             threads.remove(Thread.currentThread());
         }

@@ -69,6 +69,16 @@ public final class Ownership {
         return Collections.unmodifiableMap(keys);
     }
 
+    /** What may be logged or stored of something that the app threw. Any message may quote part of a secret. */
+    Throwable withoutSecrets(Throwable thrown) {
+        if (tenure.definition().sealedSecrets().isEmpty()) {
+            return thrown;
+        }
+        var bare = new Throwable(thrown.getClass().getName() + " (its message is left out, since the app has secrets)");
+        bare.setStackTrace(thrown.getStackTrace());
+        return bare;
+    }
+
     /** Its {@code env.NAME} and {@code secret.NAME} values, in the clear, by name. */
     public Map<String, String> variables() {
         return variables;

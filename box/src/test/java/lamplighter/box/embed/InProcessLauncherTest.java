@@ -73,12 +73,39 @@ class InProcessLauncherTest {
                 .withMessageContaining("secret.DB");
     }
 
+    @Test
+    void whyARunEndedQuotesNothingThatAnAppWithSecretsSaid(@TempDir Path dir) throws Exception {
+        SecretKeys keys = SecretKeys.readOrGenerate(dir.resolve("key"));
+        String sealed = keys.newest().seal(FakeTenure.ref("shop").id(), "DB", "db://shop:hunter2");
+
+        assertThat(whyItFails(Map.of("secret.DB", sealed), keys))
+                .contains("IllegalStateException")
+                .doesNotContain("hunter2");
+        assertThat(whyItFails(Map.of("env.DB", "db://guest"), keys)).contains("cannot log in as guest");
+    }
+
+    private static String whyItFails(Map<String, String> definition, SecretKeys keys) throws Exception {
+        EmbeddedApp.Factory factory = ownership -> {
+            throw new IllegalStateException(
+                    "cannot log in as " + ownership.variables().get("DB").substring(5));
+        };
+        return ending(factory, Definition.NONE.with(1, definition), keys).get();
+    }
+
     private static CompletableFuture<Ownership> open(Definition definition, SecretKeys keys) {
         var given = new CompletableFuture<Ownership>();
         EmbeddedApp.Factory factory = ownership -> {
             given.complete(ownership);
             throw new IllegalStateException("the test has seen enough");
         };
+        var _ = ending(factory, definition, keys)
+                .thenAccept(why -> given.completeExceptionally(new IllegalStateException(why)));
+        return given;
+    }
+
+    private static CompletableFuture<String> ending(
+            EmbeddedApp.Factory factory, Definition definition, SecretKeys keys) {
+        var why = new CompletableFuture<String>();
         var _ = new InProcessLauncher(factory, FakeGate::new, Runnable::run, Duration.ZERO, keys)
                 .launch(new FakeTenure().run("shop", definition), new RunListener() {
                     @Override
@@ -86,10 +113,10 @@ class InProcessLauncherTest {
 
                     @Override
                     public void gone(int id, Ending ending) {
-                        given.completeExceptionally(new IllegalStateException(ending.why()));
+                        why.complete(ending.why());
                     }
                 });
-        return given;
+        return why;
     }
 
     @Test
