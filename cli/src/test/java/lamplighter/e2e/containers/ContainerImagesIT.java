@@ -408,6 +408,29 @@ class ContainerImagesIT {
         }
     }
 
+    @Test
+    void anImageStartsInARelativeFolderThatItsLayerLeavesOutWhateverTheBoxsUmask() throws IOException {
+        TestImages.sh("""
+                cd "$1"
+                umask 022
+                mkdir -p files/implied/shop
+                echo Open. >files/implied/shop/index.html
+                tar -C files -cf files.tar implied/shop/index.html
+                skopeo copy -q "oci:$2:shell" oci:layout:shop
+                umoci raw add-layer --image layout:shop files.tar
+                umoci config --image layout:shop --config.user 1001:1001 --config.workingdir implied/shop --config.exposedports 3000/tcp \\
+                  --config.entrypoint '' --config.cmd sh --config.cmd -c --config.cmd "$3"
+                """, dir, layout, "exec httpd -f -p 3000");
+        var strict = List.of("sh", "-c", "umask 027 && exec \"$@\"", "sh");
+        try (var cluster = Cluster.start(dir)) {
+            Daemon edge = cluster.edge("e");
+            cluster.boxUnder(strict, "a", "--app-runtime=runc", "--app-image=oci:layout:{app}");
+            TestImages.addApps(cluster, dir, List.of("shop"));
+
+            assertThat(page(edge, "shop")).isEqualTo("Open.");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"diff", "foreign.diff"})
     void anImageMayMixDockersLabelsWithOcis(String kind) throws IOException {

@@ -58,7 +58,7 @@ public record Image(
                         .toList(),
                 Stream.concat(process.path("env").valueStream().map(JsonNode::asText), ownHome)
                         .toList(),
-                process.path("cwd").asText("/"),
+                process.path("cwd").asText().replaceFirst("^/?", "/"),
                 new User(
                         user.path("uid").asLong(),
                         user.path("gid").asLong(),

@@ -26,9 +26,10 @@ final class ImageTools {
 
     /**
      * In one process, since each fork of the guard costs as much as a tool's start. A tool dies with the shell, as that does with the guard.
-     * The kernel lets nobody write a file whose owner or group the container lacks.
+     * The kernel lets nobody write a file whose owner or group the container lacks. Folders that a layer leaves out get their mode from the umask.
      */
     private static final String UNPACK = """
+            umask 022
             tool() { setpriv --pdeathsig=KILL -- "$@" || exit; }
             tool umoci --log=error raw unpack --image "$0" ../rootfs
             tool find ../rootfs -uid +%1$d -exec chown -h %2$d {} + , -gid +%1$d -exec chgrp -h %2$d {} +
