@@ -7,7 +7,7 @@
 **Cause.** `UnfinishedRequests` merged its oldest entries as soon as it had over 1,000, into one that waits out the drain timeout. Since G298 it takes a search on another thread to learn that
 an app has closed a socket, so none of those that end together could be dropped in time.
 
-**Fix.** Only entries that are 3 s old count towards the 1,000. A second limit, of 32,000, bounds the memory.
+**Fix.** Only entries that are 3 s old count towards the 1,000. [G580](G580-leaving-visitors-keep-a-moved-name-dark.md) later changed how they are merged. A second limit, of 32,000, bounds the memory.
 
 **Cost.** A run may keep that many entries for a few seconds. A move still waits for the drain timeout if it ends more WebSockets than that, or if the app takes over 3 s to read 1,000 of them.
 

@@ -106,6 +106,11 @@ public abstract class AppRequest {
         return withApp;
     }
 
+    /** Whether more of it may reach the app, though it has ended here. */
+    boolean mayStillBeRelayed() {
+        return false;
+    }
+
     /** Whether no app has seen it, and its edge can send it again. */
     protected boolean mayGoBack() {
         return !hasReachedApp();

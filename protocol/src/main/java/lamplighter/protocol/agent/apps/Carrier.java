@@ -1,8 +1,10 @@
 package lamplighter.protocol.agent.apps;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.Gate;
@@ -18,12 +20,18 @@ public final class Carrier {
     private final Consumer<RequestNote> orders;
     private final Map<Integer, StandIn> requests = new TreeMap<>();
 
+    /** Those that it has been told to end, and has not yet answered for. */
+    private final Set<Integer> unconfirmed = new HashSet<>();
+
     public Carrier(long process, Consumer<RequestNote> orders) {
         this.process = process;
         this.orders = orders;
     }
 
     public void heard(RequestNote news) {
+        if (news.what() == RequestNote.What.ENDED) {
+            unconfirmed.remove(news.number());
+        }
         StandIn request = requests.get(news.number());
         if (request != null && news.what() == RequestNote.What.REPLIED) {
             request.noteReply(news.reply());
@@ -37,6 +45,7 @@ public final class Carrier {
 
     /** It has no request left, or has died. */
     public void finished() {
+        unconfirmed.clear();
         List.copyOf(requests.values()).forEach(StandIn::end);
     }
 
@@ -66,16 +75,28 @@ public final class Carrier {
             }
         }
 
-        @Override
-        protected void fail(String why) {
-            orders.accept(new RequestNote(saved.number(), RequestNote.What.FAIL, ReplyKind.NONE, why));
+        /** At once, so that a stalled carrier holds up no stop. */
+        private void endBy(RequestNote order) {
+            if (!hasEnded()) {
+                unconfirmed.add(saved.number());
+            }
+            orders.accept(order);
             end();
         }
 
         @Override
+        boolean mayStillBeRelayed() {
+            return unconfirmed.contains(saved.number());
+        }
+
+        @Override
+        protected void fail(String why) {
+            endBy(new RequestNote(saved.number(), RequestNote.What.FAIL, ReplyKind.NONE, why));
+        }
+
+        @Override
         protected void cutOff() {
-            orders.accept(new RequestNote(saved.number(), RequestNote.What.CUT_OFF));
-            end();
+            endBy(new RequestNote(saved.number(), RequestNote.What.CUT_OFF));
         }
 
         @Override

@@ -2,6 +2,7 @@ package lamplighter.protocol.agent.apps;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -26,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class UnfinishedRequests {
-    /** If more than this have had time to settle, the oldest are kept as one that is for every hostname. */
+    /** If more than this have had time to settle, those of each route are kept as one. */
     private static final int MOST = 1000;
 
     /** It takes two looks to learn that a run has closed a WebSocket. */
     private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(3);
 
-    /** The same, however lately they ended. */
+    /** Beyond this, the oldest are kept as one that is for every route. */
     private static final int MOST_AT_ONCE = 32_000;
 
     private static final Duration FIRST_PROBE_GAP = Duration.ofMillis(500);
@@ -91,8 +92,8 @@ final class UnfinishedRequests {
         }
 
         /** For any number of requests, of which only the last one's end is known. */
-        Entry(LocalTick endedAt) {
-            this(null, endedAt, endedAt, false, false, run.unreadBytes(null));
+        Entry(@Nullable Route route, LocalTick endedAt) {
+            this(route, endedAt, endedAt, false, false, run.unreadBytes(null));
         }
 
         boolean isPassed() {
@@ -144,7 +145,7 @@ final class UnfinishedRequests {
                     clock.now(),
                     request.hasReply(),
                     request.isReopenedByClient(),
-                    run.unreadBytes(request));
+                    request.mayStillBeRelayed() ? onceCut(request) : run.unreadBytes(request));
             add(entry);
             request.whenFinished(() -> {
                 entries.remove(entry);
@@ -156,33 +157,57 @@ final class UnfinishedRequests {
         }
     }
 
+    /** A count that began any sooner would stop watching a connection that is empty for now. */
+    private LongSupplier onceCut(AppRequest request) {
+        return new LongSupplier() {
+            private @Nullable LongSupplier count;
+
+            @Override
+            public long getAsLong() {
+                if (count == null && !request.mayStillBeRelayed()) {
+                    count = run.unreadBytes(request);
+                }
+                return count == null ? 1 : count.getAsLong();
+            }
+        };
+    }
+
     /** An earlier agent does not say which requests were left unfinished, only when the last one ended. */
     void inherit(LocalTick lastEnded) {
-        add(new Entry(lastEnded));
+        add(new Entry(null, lastEnded));
     }
 
     private void add(Entry entry) {
         entries.add(entry);
-        mergeIfOver(MOST_AT_ONCE, entries.size());
-    }
-
-    private void mergeIfOver(int most, long oldest) {
-        if (oldest > most) {
+        if (entries.size() > MOST_AT_ONCE) {
             Entry last = entries.getFirst();
-            for (long left = oldest; left > most / 2; left--) {
+            while (entries.size() > MOST_AT_ONCE / 2) {
                 last = entries.removeFirst();
             }
-            entries.addFirst(new Entry(last.endedAt));
+            entries.addFirst(new Entry(null, last.endedAt));
         }
+    }
+
+    /** These are the first. The entries stay in the order of their ends. */
+    private void mergeByRoute(List<Entry> oldest) {
+        var merged = new LinkedHashMap<@Nullable Route, Entry>();
+        for (Entry entry : oldest) {
+            entries.remove(entry);
+            merged.putLast(
+                    entry.route, merged.containsKey(entry.route) ? new Entry(entry.route, entry.endedAt) : entry);
+        }
+        merged.sequencedValues().reversed().forEach(entries::addFirst);
     }
 
     void forgetSettled() {
         look(isHeldUp.getAsBoolean());
         entries.removeIf(entry -> entry.isPassed() && entry.hasHadItsTime(clock.now()) && !entry.isLeftBehind());
         LocalTick lately = clock.now().minus(TIME_TO_SETTLE);
-        mergeIfOver(
-                MOST,
-                entries.stream().filter(entry -> entry.endedAt.isBefore(lately)).count());
+        List<Entry> oldest =
+                entries.stream().filter(entry -> entry.endedAt.isBefore(lately)).toList();
+        if (oldest.size() > MOST) {
+            mergeByRoute(oldest);
+        }
     }
 
     void noteLapse(boolean isLapsed) {

@@ -3,6 +3,8 @@ package lamplighter.protocol.agent.apps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,47 @@ class CarriedRequestsTest {
         box.pass(5);
         assertThat(shop.answers).containsExactly("200 from version 0");
         assertThat(vacated).isTrue();
+    }
+
+    @Test
+    void aHostnameLeavesOnlyOnceTheLastAgentHasCutItsRequests() {
+        var next = new TestBox();
+        var unheard = new ArrayList<RequestNote>();
+        AtomicBoolean left = removeAHostname(next, unheard);
+
+        next.pass(30);
+        assertThat(unheard).isNotEmpty();
+        assertThat(left).isFalse();
+
+        unheard.forEach(carried::obey);
+        next.pass(1);
+        assertThat(left).isTrue();
+    }
+
+    @Test
+    void orOnceItsAppHasBeenEnded() {
+        var next = new TestBox();
+        AtomicBoolean left = removeAHostname(next, new ArrayList<>());
+
+        next.pass(100);
+
+        assertThat(left).isTrue();
+        assertThat(next.started()).containsExactly("shop", "shop");
+    }
+
+    private AtomicBoolean removeAHostname(TestBox next, List<RequestNote> orders) {
+        shop.replies = AppRequest.ReplyKind.WEBSOCKET;
+        shop.download = Duration.ofHours(1);
+        shop.visit();
+        box.pass(1);
+        TestBox.TestApp inherited = next.app("shop");
+        var carrier = new Carrier(1, orders::add);
+        box.apps.save(carried).forEach(saved -> next.apps.restore(next, inherited, saved, _ -> carrier));
+        carried.reportTo(carrier::heard);
+        var left = new AtomicBoolean();
+        next.apps.endRequests(inherited, _ -> true, () -> left.set(true));
+        inherited.visitEvery(1);
+        return left;
     }
 
     @Test

@@ -252,9 +252,16 @@ final class TestBox implements Machine, Tenure, Gate {
         }
 
         CompletableFuture<String> get(String path, Duration takes) {
-            var visit = new Visit(this, path, takes);
+            var visit = new Visit(this, name, path, takes);
             apps.serve(visit);
             return visit.outcome;
+        }
+
+        /** A visitor who leaves before the answer. */
+        void hangUp(String hostname) {
+            var visit = new Visit(this, hostname, "/poll", ofSeconds(30));
+            apps.serve(visit);
+            clock.after(ofMillis(100), () -> visit.end("left"));
         }
 
         void visitEvery(double seconds) {
@@ -435,8 +442,8 @@ final class TestBox implements Machine, Tenure, Gate {
         private int status;
         private long version;
 
-        Visit(TestApp app, String path, Duration takes) {
-            super(TestBox.this, app, new Route(app.name, app.app(), 1, 1, 1, 1));
+        Visit(TestApp app, String hostname, String path, Duration takes) {
+            super(TestBox.this, app, new Route(hostname, app.app(), 1, 1, 1, 1));
             this.app = app;
             this.path = path;
             this.takes = takes;
