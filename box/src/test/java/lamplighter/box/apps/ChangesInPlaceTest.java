@@ -185,6 +185,27 @@ class ChangesInPlaceTest {
         }
     }
 
+    @Test
+    void anAppThatIsBehindGetsAWebSocketsLastMessage() throws Exception {
+        fixture.listensAtOnce = false;
+        byte[] message = {(byte) 0x81, (byte) 0x81, 0, 0, 0, 0, 'x'};
+        try (var server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                var client = fixture.open().sendOnSocket("shop", "/", UPGRADE)) {
+            fixture.nextRun().announce(server.getLocalPort());
+            try (var app = acceptWebSocket(server, client)) {
+                client.getOutputStream().write(message);
+                client.shutdownOutput();
+
+                for (int ping = 0; ping < 16; ping++) {
+                    app.getOutputStream().write(new byte[] {(byte) 0x89, 0});
+                    Thread.sleep(500);
+                }
+
+                assertThat(app.getInputStream().readAllBytes()).isEqualTo(message);
+            }
+        }
+    }
+
     /** It might yet read the message, and nothing but its end takes that from it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -553,6 +553,10 @@ public final class Exchange {
         return observer.awaitsDelivery();
     }
 
+    long unreadMessageBytes() {
+        return observer.unreadMessageBytes();
+    }
+
     void deliveryEnded() {
         observer.deliveryEnded();
     }
