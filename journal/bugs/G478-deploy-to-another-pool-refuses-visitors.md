@@ -10,4 +10,4 @@
 
 **Left to try.** Store the deploy before that fetch, and let the boxes finish the move, so that it outlives its command.
 
-**Test.** `DeployToAnotherPoolTest.aVisitorIsServedDuringTheFetch`, expected to fail. The script is `deploy-to-another-pool-refuses-visitors`.
+**Test.** `DeployToAnotherPoolTest.aVisitorIsServedDuringTheFetch` and `itDoesNotMoveIfThatFetchFails`, expected to fail. The script is `deploy-to-another-pool-refuses-visitors`.

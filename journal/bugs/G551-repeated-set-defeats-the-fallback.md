@@ -8,6 +8,6 @@
 
 **Fix.** 848dab82 is undone, in a6052980. Keeping that version in `earlier` was not built: a rollback would then go to the build that it is to leave.
 
-**Cost.** G481 is open again. It needs a push within one start, and leaves a build that serves.
+**Cost.** G481 was open again, until its second fix kept both builds.
 
 **Test.** `DeployTest.aSetThatIsRepeatedDuringAStartLeavesThatBuildToFallBackOn`. The script is `repeated-set-defeats-a-failed-deploys-fallback`.

@@ -112,6 +112,8 @@ class BackupIT {
         assertThat(cluster.run("restore", backup, "--lost-only").out()).contains("has none for: later.example");
         assertThat(edge.served(SHOP).path("count").asInt()).isOne();
         assertThat(edge.request("GET", later, "/").statusCode()).isEqualTo(503);
+        assertThat(cluster.ok("apps", "show", later))
+                .contains("restore that, or run 'lamplighter apps confirm-lost " + later + "'");
         cluster.ok("apps", "confirm-lost", later);
         assertThat(edge.served(later).path("count").asInt()).isZero();
         assertThat(cluster.json("status").path("lost_apps")).isEmpty();

@@ -358,7 +358,9 @@ public final class TestCluster {
                 context.after(deployTakes, () -> failure.accept(Optional.of(DeployFailure.ofBox("it lacks the key"))));
                 return;
             }
-            if (tagged != null && next.digest() == null && !next.command().equals(Optional.of("broken"))) {
+            boolean isBroken =
+                    next.command().equals(Optional.of("broken")) || (next.digest() == null && "broken".equals(tagged));
+            if (tagged != null && next.digest() == null && !isBroken) {
                 app.served(next.pinnedTo(buildToTry.apply(tagged)));
             }
             context.after(
@@ -366,9 +368,8 @@ public final class TestCluster {
                     () -> failure.accept(next.image()
                             .filter("missing"::equals)
                             .map(DeployFailure::ofBox)
-                            .or(() -> next.command()
-                                    .filter("broken"::equals)
-                                    .map(_ -> DeployFailure.ofVersion("it exited with 1")))));
+                            .or(() -> Optional.of(DeployFailure.ofVersion("it exited with 1"))
+                                    .filter(_ -> isBroken))));
         }
 
         /** A test's sealer ends each secret with a mark, and then whatever makes it unique. */

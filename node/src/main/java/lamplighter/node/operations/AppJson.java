@@ -136,7 +136,9 @@ public final class AppJson {
                 .put("served", versions.status() == Versions.Status.SERVED)
                 .put(
                         "rollback_version",
-                        versions.earlier() == null ? null : versions.earlier().version())
+                        versions.rollbackTarget() == null
+                                ? null
+                                : versions.rollbackTarget().version())
                 .put(
                         "deploying_version",
                         versions.deploying() == null

@@ -162,7 +162,13 @@ final class DefinitionChange {
         boolean needsItsPlace = deploys()
                 || (kind == Kind.SET
                         && !next.constraint().equals(versions.current().constraint()));
-        if (kind == Kind.SET && versions.mayRun() && versions.takeBack().isEmpty() && next.runsAs(versions.current())) {
+        // A run that is starting may have looked the tag up already.
+        boolean asksAgain = keys.containsKey("image") && versions.status() == Versions.Status.UNTRIED;
+        if (kind == Kind.SET
+                && versions.mayRun()
+                && versions.takeBack().isEmpty()
+                && next.runsAs(versions.current())
+                && !asksAgain) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
             return after(() -> state.isDefined() ? registry.markDefined(app) : storeEmptyRecord(read));
@@ -222,7 +228,7 @@ final class DefinitionChange {
         }
         long version = versions.latest() + 1;
         if (kind == Kind.ROLLBACK) {
-            Definition target = versions.earlier();
+            Definition target = versions.rollbackTarget();
             if (target == null) {
                 throw OperatorException.conflict("no earlier version of app %s has served".formatted(app));
             }

@@ -92,6 +92,21 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
+    void anAppReturnsToItsPoolIfTheBoxThatItWentToCannotFetch() {
+        cluster.startBoxes("eu-1");
+        Definition old = deploy("image=old", "pools=pool");
+
+        assertThatThrownBy(() -> deploy("image=missing", "pools=eu"))
+                .hasMessageContainingAll("version 1 stays", "missing");
+
+        assertThat(owner()).isIn("a", "b");
+        assertThat(stored().current()).isEqualTo(old);
+        assertThat(onBox(SHOP)).isEqualTo(old);
+        assertThat(deploy("image=new", "pools=eu").image()).contains("new");
+        assertThat(owner()).isEqualTo("eu-1");
+    }
+
+    @Test
     void aRepeatWithASecretLeavesTheRollbacksTarget() {
         Definition good = deploy("command=v1", "secret.KEY=1");
         deploy("command=v2", "secret.KEY=2");
@@ -137,41 +152,44 @@ class DeployTest extends DefinedFleet {
         cluster.serving(SHOP).served((duringItsStart ? starting : repeat).pinnedTo("digest"));
         world.runFor(Duration.ofSeconds(1));
 
-        assertThat(stored().earlier()).isEqualTo(good);
+        assertThat(stored().rollbackTarget()).isEqualTo(good);
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G481-tag-set-again-during-a-start.md", withExceptions = AssertionError.class)
-    void aTagThatIsSetAgainDuringAStartIsLookedUpAgain() {
-        assertLookedUpAgain("env.A=1");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G481-tag-set-again-during-a-start.md", withExceptions = AssertionError.class)
-    void soIsOneThatComesWithASecret() {
-        assertLookedUpAgain("secret.KEY=1");
-    }
-
-    private void assertLookedUpAgain(String pair) {
+    @ParameterizedTest
+    @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
+    void aTagThatIsSetAgainDuringAStartIsLookedUpAgain(String pair) {
         Definition good = deploy("command=v1");
-        Definition starting = set("image=oci:/shop", pair);
-        set("image=oci:/shop", pair);
-
-        cluster.serving(SHOP).served(starting.pinnedTo("the older push"));
-        world.runFor(Duration.ofSeconds(1));
+        setAgainDuringAStart(pair);
 
         assertThat(onBox(SHOP).digest()).isNull();
-        assertThat(stored().earlier()).isEqualTo(good);
+        assertThat(stored().rollbackTarget()).isEqualTo(good);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
+    void unlessADeployOfJustThatHasFailed(String pair) {
+        Definition good = deploy("command=v1");
+        setAgainDuringAStart(pair);
+        cluster.tagged = "broken";
+
+        assertThatThrownBy(() -> deploy("image=oci:/shop")).hasMessageContaining("version 3 stays");
+
+        assertThat(onBox(SHOP).digest()).isEqualTo("sound");
+        assertThat(stored().rollbackTarget()).isEqualTo(good);
+    }
+
+    private void setAgainDuringAStart(String pair) {
+        Definition starting = set("image=oci:/shop", pair);
+        set("image=oci:/shop", pair);
+        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
+        world.runFor(Duration.ofSeconds(1));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
     void aSetThatIsRepeatedDuringAStartLeavesThatBuildToFallBackOn(String pair) {
         deploy("command=v1");
-        Definition starting = set("image=oci:/shop", pair);
-        set("image=oci:/shop", pair);
-        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
-        world.runFor(Duration.ofSeconds(1));
+        setAgainDuringAStart(pair);
 
         assertThatThrownBy(() -> deploy("image=oci:/shop", "command=broken")).hasMessageContaining("it exited");
 

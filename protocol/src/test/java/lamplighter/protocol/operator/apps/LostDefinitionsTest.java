@@ -20,6 +20,7 @@ import lamplighter.protocol.operator.backup.Restore;
 import lamplighter.protocol.operator.recovery.LostApps;
 import lamplighter.protocol.operator.recovery.Recovery;
 import lamplighter.protocol.operator.recovery.RiderPolicy;
+import lamplighter.protocol.operator.status.AppReport;
 import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.Binding;
@@ -39,6 +40,8 @@ class LostDefinitionsTest extends DefinedFleet {
         lose(lost, recovers);
         assertRefused();
         assertThatThrownBy(() -> set("env.B=2")).hasMessageContaining("confirm-lost");
+        assertThat(world.await(AppReport.ofApp(cluster.context, SHOP)).whyDark())
+                .contains("restore", "apps confirm-lost " + SHOP);
 
         assertThat(world.await(LostApps.confirm(cluster.context, null))).contains(SHOP);
 

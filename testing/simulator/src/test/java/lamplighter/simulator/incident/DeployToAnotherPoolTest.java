@@ -2,7 +2,9 @@ package lamplighter.simulator.incident;
 
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.google.common.collect.Iterables;
 import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.state.cluster.Settings;
@@ -15,6 +17,7 @@ import lamplighter.simulator.fleet.DefinitionCommand.Verb;
 import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A deploy moves its app to a box that needs 40 s to fetch the image. */
 class DeployToAnotherPoolTest extends Incident {
@@ -33,17 +36,36 @@ class DeployToAnotherPoolTest extends Incident {
                 .containsExactly("v1:GOOD");
     }
 
+    /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
     @Test
     @ExpectedToFail(
             value = "journal/bugs/G478-deploy-to-another-pool-refuses-visitors.md",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void aVisitorIsServedDuringTheFetch() {
         beginToFetch();
 
-        assertThat(get()).isInstanceOf(Answer.Served.class);
+        Answer answer = get();
+
+        assertSoftly(bug -> bug.assertThat(answer).isInstanceOf(Answer.Served.class));
     }
 
-    private Command beginToFetch() {
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/G478-deploy-to-another-pool-refuses-visitors.md",
+            withExceptions = MultipleFailuresError.class)
+    void itDoesNotMoveIfThatFetchFails() {
+        serveTheFirstVersion();
+        var run = Iterables.getOnlyElement(owner().agent().apps().awake());
+
+        Command deploy = deploy(Map.of("image", "v2:MISSING", "pools", "cloud-a"));
+        assertThat(fleet.runUntil(deploy::isOver, seconds(600))).isTrue();
+        assertThat(deploy.succeeded()).isFalse();
+
+        var awake = owner().agent().apps().awake();
+        assertSoftly(bug -> bug.assertThat(awake).containsExactly(run));
+    }
+
+    private void serveTheFirstVersion() {
         build(6, 1, 1, Settings.DEFAULT, Set.of());
         var cost = new AppCost(0, ZERO, ZERO, ZERO, seconds(40));
         fleet.setWorkload(new Workload(_ -> cost, _ -> BoxSize.BOUNDLESS, FOR_GOOD));
@@ -51,6 +73,10 @@ class DeployToAnotherPoolTest extends Incident {
         runFor(20);
         complete(deploy(Map.of("image", "v1:GOOD", "pools", "dc")));
         assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    private Command beginToFetch() {
+        serveTheFirstVersion();
         Command deploy = deploy(Map.of("image", "v2:GOOD", "pools", "cloud-a"));
         runFor(5);
         assertThat(deploy.isOver()).isFalse();
