@@ -81,6 +81,9 @@ final class App {
     /** Its last run was ended only so that the next could begin. */
     private boolean returning;
 
+    /** No visitor sees a build before the bucket names it, or an heir could run the same version on another. */
+    private int awaitedPins;
+
     private boolean hasLeft;
 
     private boolean readingState;
@@ -109,7 +112,7 @@ final class App {
     /** Gives the request to its run, waking first if need be. */
     void serve(AppRequest request) {
         noteUnanswered();
-        if (run != null && run.takesRequests()) {
+        if (run != null && awaitedPins == 0 && run.takesRequests()) {
             forward(request, run);
         } else if (!tenure.isOpen() || box.retired) {
             request.turnAway(Refusal.MOVING);
@@ -457,6 +460,12 @@ final class App {
             runIsOnTrial = false;
             redefine(definition);
             versions.endTrial(Optional.empty());
+        } else if (definition.digest() != null && versions.next().digest() == null) {
+            awaitedPins++;
+            tenure.awaitPin(() -> traffic.execute(() -> {
+                awaitedPins--;
+                serveWaiting();
+            }));
         }
     }
 
@@ -675,7 +684,7 @@ final class App {
 
     /** After a commit that is not settled, as in an outage, its next run could not start. */
     private boolean mustStayAwake() {
-        return habits.alwaysOn() || tenure.isSaving();
+        return habits.alwaysOn() || tenure.isSaving() || awaitedPins > 0;
     }
 
     boolean asksToStayAwake() {

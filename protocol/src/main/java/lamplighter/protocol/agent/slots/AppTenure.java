@@ -110,6 +110,11 @@ public interface AppTenure {
     /** A run of that version has become ready, so a rollback may return to it. It is stored once, with its image's digest. */
     default void served(Definition definition) {}
 
+    /** Done, on any thread, once the bucket has what {@link #served} said, or the box rides out an outage. Never if the slot is lost. */
+    default void awaitPin(Runnable done) {
+        done.run();
+    }
+
     /** A run of that version is being ended for a deploy. Unless that succeeds, it is the next to be started, on any box. */
     default void makesWay(Definition run) {}
 

@@ -210,6 +210,11 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
+    public void awaitPin(Runnable done) {
+        ownership.context().scheduler().execute(() -> holding.definitions().awaitPin(app.id(), done));
+    }
+
+    @Override
     public void makesWay(Definition run) {
         note(Served.madeWay(app, run));
     }

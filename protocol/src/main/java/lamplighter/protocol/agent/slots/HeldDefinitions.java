@@ -58,6 +58,8 @@ final class HeldDefinitions {
     /** A deploy has given its move up by then. */
     private static final Duration LONGEST_MOVE = Orders.USUAL_LIMIT.multipliedBy(2);
 
+    private static final Duration PIN_POLL = Duration.ofMillis(20);
+
     private final OwnershipContext ownership;
     private final Holding holding;
     private final List<Unwritten> unwritten = new ArrayList<>(0);
@@ -242,6 +244,21 @@ final class HeldDefinitions {
                 });
             }
         });
+    }
+
+    /** Apps must wake during a ride, in which nothing can be stored. */
+    void awaitPin(AppId app, Runnable done) {
+        if (!holding.isOwned()) {
+            return;
+        }
+        if (ownership.isRidingOut()
+                || unwritten.stream()
+                        .noneMatch(
+                                one -> one.ends == null && one.edit.app().id().equals(app))) {
+            done.run();
+        } else {
+            ownership.context().after(PIN_POLL, () -> awaitPin(app, done));
+        }
     }
 
     boolean hasNews() {
