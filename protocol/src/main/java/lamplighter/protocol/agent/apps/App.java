@@ -371,9 +371,6 @@ final class App {
         }
         run = next;
         runIsOnTrial = versions.hasTrial();
-        if (!runIsOnTrial) {
-            tenure.launched();
-        }
         stateToStartFrom = null;
         awaitsCommitSince = null;
         health.launched(definition);
@@ -415,6 +412,8 @@ final class App {
             inherited.stop();
         } else if (inherited.activity.hasBegun()) {
             tenure.served(saved.running());
+        } else if (saved.running().version() > 0) {
+            tenure.readState(_ -> {}); // So that the slot knows whether this run is coming back from a deploy.
         }
         return inherited;
     }
@@ -456,6 +455,9 @@ final class App {
             answering();
         }
         tenure.served(definition);
+        if (!runIsOnTrial) {
+            tenure.cameBack();
+        }
         if (runIsOnTrial) {
             runIsOnTrial = false;
             redefine(definition);

@@ -121,8 +121,8 @@ public interface AppTenure {
     /** A run has ended, for neither a deploy nor a move. So it does not come back. */
     default void ranOut() {}
 
-    /** A run has been launched that is no deploy's trial. */
-    default void launched() {}
+    /** A run has become ready that is no deploy's trial. Until then, one that made way is still owed. */
+    default void cameBack() {}
 
     /** The app has no run, request or commit here. Call it on the thread that admits requests, and use this no more. */
     void forget();

@@ -225,8 +225,13 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
-    public void launched() {
-        holding.definitions().launched(this);
+    public void cameBack() {
+        holding.definitions().cameBack(this);
+    }
+
+    /** Whether its latest start is over. */
+    boolean wasReady() {
+        return readyAt != null;
     }
 
     private void note(Served edit) {

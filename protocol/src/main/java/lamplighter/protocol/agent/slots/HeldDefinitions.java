@@ -102,8 +102,11 @@ final class HeldDefinitions {
                 ownership.apps().restart(app, done);
             } else if (order.movesForDeploy() == null) {
                 ownership.apps().redefine(app, versions.next(), done);
-            } else {
+            } else if (order.movesForDeploy()) {
                 noteRun(app, order, done);
+            } else {
+                // A run that is still starting must find its slot's class restored.
+                ownership.afterRosterRead(() -> noteRun(app, order, done));
             }
         });
     }
@@ -145,7 +148,7 @@ final class HeldDefinitions {
                                                 edit,
                                                 from,
                                                 ownership.context().now()));
-                            } else {
+                            } else if (app.wasReady()) {
                                 run.ifPresent(version -> note(Served.returned(app.app(), version)));
                             }
                             done.run();
@@ -196,18 +199,16 @@ final class HeldDefinitions {
     }
 
     /** Any thread may call. A run that is started on the app's way back to a slot of its own class will be ended again. */
-    void launched(HeldApp app) {
+    void cameBack(HeldApp app) {
         if (returning.containsKey(app.app().id())) {
-            ownership
-                    .context()
-                    .scheduler()
-                    .execute(() -> read(app.app().id(), state -> {
-                        Definition next = state.versions().next();
-                        if (state.versions().returning() != null
-                                && constraintOf(holding.slot()).equals(next.constraint())) {
-                            note(Served.returned(app.app(), next));
-                        }
-                    }));
+            ownership.context().scheduler().execute(() -> {
+                // No read comes between, or this could undo the next deploy's mark.
+                Served back = returning.get(app.app().id());
+                if (back != null
+                        && constraintOf(holding.slot()).equals(back.definition().constraint())) {
+                    note(back);
+                }
+            });
         }
     }
 

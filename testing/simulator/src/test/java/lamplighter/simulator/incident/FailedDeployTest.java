@@ -1,5 +1,6 @@
 package lamplighter.simulator.incident;
 
+import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,11 +17,14 @@ import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.BoxSize;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.DefinitionCommand.Verb;
 import lamplighter.simulator.fleet.Traffic;
+import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +48,30 @@ class FailedDeployTest extends Incident {
 
         assertThat(answers).hasSizeGreaterThan(100).allMatch(Answer.Served.class::isInstance);
         assertThat(running().image()).contains("v1:GOOD");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, dc", "4, dc", "1, cloud-a", "4, cloud-a"})
+    void orThoughItIsMovedBeforeItIsReadyAgain(int appsInItsSlot, String pools) {
+        openShared(6, 2 * appsInItsSlot, 2);
+        var cost = new AppCost(0, ZERO, seconds(10), ZERO, ZERO);
+        fleet.setWorkload(new Workload(_ -> cost, _ -> BoxSize.BOUNDLESS, FOR_GOOD));
+        complete(change(Verb.DEPLOY, Map.of("image", "v1:GOOD", "pools", "dc")));
+        complete(change(Verb.SET, Map.of("env.A", "1")));
+        fail(change(Verb.DEPLOY, Map.of("pools", pools, "image", "v2:CRASHES")));
+        runUntil(() -> run().isPresent());
+        var visitor = send(false);
+        runFor(1);
+        assertThat(visitor).isNotDone();
+
+        complete(fleet.operator().moveApp(SHOP, null));
+
+        assertThat(await(visitor)).isInstanceOf(Answer.Served.class);
+        assertThat(running().variables()).isEmpty();
+        runFor(1);
+        complete(fleet.operator().moveApp(SHOP, null));
+        get();
+        assertThat(running().variables()).as("the run after that").containsKey("A");
     }
 
     @ParameterizedTest
