@@ -135,13 +135,20 @@ public final class SecretKeys {
         return variables;
     }
 
-    /** Whether both open, and to the same variables. */
+    /** Whether both open, with the same keys and to the same variables. Sealing to a new key is a change, and no repeat. */
     public boolean openAlike(AppId app, Definition one, Definition other) {
         try {
-            return variables(app, one).equals(variables(app, other));
+            return variables(app, one).equals(variables(app, other))
+                    && keysOf(one).equals(keysOf(other));
         } catch (Unopened _) {
             return false;
         }
+    }
+
+    private static List<String> keysOf(Definition definition) {
+        return definition.sealedSecrets().values().stream()
+                .map(SealingKey::keyOf)
+                .toList();
     }
 
     /** @throws Unopened unless it was sealed to one of these keys, for this app and name */

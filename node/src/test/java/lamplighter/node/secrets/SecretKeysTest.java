@@ -56,6 +56,17 @@ class SecretKeysTest {
     }
 
     @Test
+    void andAreSealedToTheSameKey() throws IOException {
+        Definition old = Definition.NONE.with(
+                1, Map.of("secret.DB", generate("key").newest().seal(SHOP, "DB", "1")));
+        SecretKeys both = generate("key");
+        Definition rotated = old.with(2, Map.of("secret.DB", both.newest().seal(SHOP, "DB", "1")));
+
+        assertThat(both.variables(SHOP, rotated)).isEqualTo(both.variables(SHOP, old));
+        assertThat(both.openAlike(SHOP, old, rotated)).isFalse();
+    }
+
+    @Test
     void aSecretOpensOnlyForItsAppAndName() throws IOException {
         SecretKeys keys = generate("key");
         String ciphertext = keys.newest().seal(SHOP, "DB_URL", "hunter2");

@@ -70,7 +70,7 @@ public interface AppRun {
             return false;
         }
 
-        /** Whether the secrets of both open, and to the same values. Any thread may ask. */
+        /** Whether the secrets of both open, with the same keys and to the same values. Any thread may ask. */
         default boolean haveSameSecrets(AppId app, Definition one, Definition other) {
             return false;
         }

@@ -115,7 +115,7 @@ public interface Apps {
         version.accept(Optional.empty());
     }
 
-    /** Whether the secrets of both open on this box, and to the same values. */
+    /** Whether the secrets of both open on this box, with the same keys and to the same values. */
     default boolean haveSameSecrets(AppId app, Definition one, Definition other) {
         return false;
     }
