@@ -34,7 +34,7 @@ These lost on paper.
 | Refuse whenever a given key has changed since the first read | Two plain sets of one key at once work today, and the log tells a repeat. It also misses a secret that was set and then unset. That rule is kept for when the log has wrapped. |
 | After any failed deploy, run the last version that served | A sleeping app would wake, perhaps days later, without a secret that was confirmed. Only the box knows that it had a run, so it says so, and a deploy asks it before a move. |
 | Try the deploy on the old box first, and let it answer "interrupted" | A box of 0.6.0 would fail it, and might take a set back. |
-| Forget the returning run once it has served | If the old box is also allowed by the new pools, it serves there, and is then moved back to its own class of slot. So it is forgotten once it has been launched in such a slot. |
+| Forget the returning run once it has served | If the old box is also allowed by the new pools, it serves there, and is then moved back to its own class of slot. So it is forgotten once it is ready in such a slot. Its launch there was [too early](bugs/G555-move-after-a-failed-deploy-runs-what-was-set.md). |
 
 ## What it costs
 
