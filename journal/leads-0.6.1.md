@@ -11,18 +11,12 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | Under faults, on a saturated machine, one hostname gave no answer for 118 s. | Not traced |
 | On a stalled disk each check of a page waits 2 s, which delays a large slot's handover. | `PageFiles` |
 | After a move off MinIO, a node that is started with the old address exits, and does not follow the move. | `StoreCheck` |
-| `restore` clears the catalog's `releases`, so a command that stalls across one escapes N13's check. | `NewCatalog` |
-| `backup` does not compare bindings with the beats' sequences, so it may copy one that has gone back. | `Backup` |
-| Under errors, a mover left probes in the source, which the operator's policy forbids deleting: `apps/7`, `catalog/renewal`, `rosters/testimony`. Those keys may be impossible to create until the move ends. | `Crossing.confirmMissing` |
-| `cluster move` rewrites any foreign object under `apps/` or `state/` in the source. | `ClusterMove` |
-| `backup` leaves an existing empty folder's mode as it is, so anybody may be able to read the manifest. | `BackupCommand` |
 | If one key's reads begin to hang after an unanswered claim has landed, the slot may stay dark, since `disownIfUnknown` needs a stuck box. | `Holdings` |
 | A box that cannot write only `state/SLOT/` may give the slot up and claim it back for ever. A key that hangs for every box may hide a second one. | `HangingKeys` |
 | By reading: a box that can write no binding leaves a disowned slot to others even if there are none, as in G541, and refuses an upgrade meanwhile. | `Holdings.leavesToOthers` |
 | "The bucket has failed one request for 30 s" names no key. | `CommandDeadline` |
 | A check of clients' requests reported a broken binding once, during a move. Its record was not kept. It ignored writes to the move's target, and a rerun that read them passed. | `load-and-check`, seed 71 |
 | An edge that calls but never vouches may retake a vacant seat every 3 s. | G293 |
-| A `cluster move` or `upgrade` that stalls before its first read does not look at what followed it, as the commands of G491 do. | `ClusterMove`, `Upgrade` |
 | By reading: in a registry's outage, balancing may move running apps to a new box that cannot fetch their images. | `warden/placement` |
 | By reading: deploys whose images are at hand have no limit at a hung registry. | `Preparer.fetchForDeploy`, G479 |
 | For the next fix of G478: a slot that waits over 10 s for a fetch counts as deserted, so another class may take it. A deploy to a pool with no live box was not tried. | `Dealer.SPOKEN_FOR` |

@@ -10,4 +10,4 @@
 
 **Cost.** Those emptied objects stay in the bucket. The changelog that was released with 0.6.0 still has the step.
 
-**Test.** None in the repository: only text has changed. The script takes the step only if the changelog has it.
+**Test.** `ManualTest.noStepDeletesAFolderOfTheBucket`. Only text has changed, so it reads the numbered steps of every page. The script takes the step only if the changelog has it.

@@ -74,6 +74,17 @@ class ManualTest {
         }
     }
 
+    /** They are leftovers after a conversion, but the live cluster after an init or a restore. */
+    @Test
+    void noStepDeletesAFolderOfTheBucket() throws IOException {
+        for (Path page : pages()) {
+            assertThat(find("(?m)^(\\d+\\. .*(\\n +.*)*)", prose(page)))
+                    .as("%s", page)
+                    .noneMatch(step -> step.matches(
+                            "(?is).*\\b(delete|remove|empty)\\b[^.]*`(apps|catalog|state|rosters|beats)/`.*"));
+        }
+    }
+
     private static boolean exists(String target) throws IOException {
         String[] parts = target.split("#", 2);
         Path file = Path.of(parts[0]);

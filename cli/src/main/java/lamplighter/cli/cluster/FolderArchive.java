@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.stream.Stream;
 import lamplighter.node.DurableFiles;
@@ -31,13 +32,17 @@ final class FolderArchive implements Archive {
 
     /** It never writes over an earlier backup. */
     static FolderArchive create(Path folder) {
+        boolean existed = Files.exists(folder);
         try (Stream<Path> files = Files.list(Files.createDirectories(folder, DurableFiles.PRIVATE_FOLDER))) {
             if (files.findAny().isPresent()) {
                 throw new IllegalStateException(folder + " is not empty; give each backup a folder of its own");
             }
+            if (existed) {
+                Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+            }
             return new FolderArchive(folder);
         } catch (IOException e) {
-            throw failure("make the folder", folder, e);
+            throw failure("make a private folder of", folder, e);
         }
     }
 

@@ -1,5 +1,7 @@
 package lamplighter.cli.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.net.URI;
 import java.time.Clock;
 import java.util.Objects;
@@ -53,8 +55,8 @@ final class MoveCommand extends FoundingCommand {
             throw wrongUsage(to + " lies among the cluster's own objects; choose another prefix");
         }
 
-        var move = node().ask(() -> new ClusterMove(node().wholeBucket(), node().buckets(), address, progress()))
-                .join();
+        var move = await(context -> completedFuture(
+                new ClusterMove(node().wholeBucket().sentBy(context.sender()), node().buckets(), address, progress())));
         if (!await(_ -> move.hasBegun())) {
             try (var examiner = new Node(Role.CLI, "move", target, Clock.systemUTC())) {
                 prepare(examiner, to);

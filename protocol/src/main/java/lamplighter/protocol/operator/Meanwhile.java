@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Sender;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.RosterFollower;
@@ -56,6 +58,17 @@ public final class Meanwhile {
         if (floor > 0 && sender.cameBefore(new StoreTime(floor), now)) {
             throw overtaken("the bucket has been recovered or restored");
         }
+    }
+
+    /** The object {@code cluster} is stamped when its cluster comes into the bucket. */
+    public static CompletableFuture<Void> checkNotReplaced(Session onWholeBucket) {
+        Sender sender = onWholeBucket.sender();
+        return Futures.object(onWholeBucket.context(), Cluster.KEY).thenAccept(stored -> {
+            if (stored.filter(top -> sender.cameBefore(top.modified(), top.now()))
+                    .isPresent()) {
+                throw overtaken("the cluster has been made, moved here, restored or converted");
+            }
+        });
     }
 
     /** Fails if that moment came after the command. One that is very late fails anyway, since the store's clock may have stepped. */

@@ -32,13 +32,18 @@ public final class CheckedGet {
         });
     }
 
+    /** The reply for a key that gave 404 and is listed. */
+    public static Failure belied(String key) {
+        return new Failure(Failure.Kind.UNAVAILABLE, "404 for " + key + ", which is listed");
+    }
+
     private static void confirm(Bucket bucket, String key, @Nullable String from, Consumer<GetResult> reply) {
         bucket.list(key, from, result -> {
             switch (result) {
                 case Failure failure -> reply.accept(failure);
                 case ListResult.Page page -> {
                     if (page.entries().stream().anyMatch(entry -> entry.key().equals(key) && !isOldBeat(entry, page))) {
-                        reply.accept(new Failure(Failure.Kind.UNAVAILABLE, "404 for " + key + ", which is listed"));
+                        reply.accept(belied(key));
                     } else if (page.continuation() == null) {
                         reply.accept(new GetResult.Missing(page.now()));
                     } else {

@@ -5,15 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.operator.Beats;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.RosterChoices;
@@ -31,6 +36,7 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +58,11 @@ public final class Backup {
     private final BackupWriter writer;
     private final Progress progress;
     private final @Nullable BucketAddress origin;
+
+    /** For each slot, how far boxes had seen its binding come before any was read. */
+    private final Map<Integer, Long> reached = new HashMap<>();
+
+    private final SortedSet<Integer> wentBack = new TreeSet<>();
     private long highest;
     private int slotsDone;
 
@@ -80,10 +91,11 @@ public final class Backup {
     private CompletableFuture<Result> run(Catalog first) {
         StoreTime began = session.rosters().storeNow();
         long floor = session.rosters().roster().floor();
-        return Fanout.each(
+        return learnSequences()
+                .thenCompose(_ -> Fanout.each(
                         SlotApps.of(first, _ -> true),
                         SlotContents.SLOTS_AT_ONCE,
-                        slot -> copy(slot, first.head().version()))
+                        slot -> copy(slot, first.head().version())))
                 .thenCompose(_ -> session.catalogs().head())
                 .thenCompose(last -> session.catalogs().pages(last, List.of(Range.SLOTS), first))
                 .thenCompose(last -> copyNewcomers(first, last)
@@ -93,6 +105,9 @@ public final class Backup {
                             if (head.recovered() > first.head().version() || roster.floor() != floor) {
                                 throw OperatorException.unavailable(
                                         "the bucket was recovered or restored meanwhile; make a new backup");
+                            } else if (!wentBack.isEmpty()) {
+                                throw OperatorException.damage(Binding.key(wentBack.first())
+                                        + " went back to an older version than a box has seen");
                             }
                             last.rowsIn(Range.SLOTS)
                                     .gather(Gatherers.windowFixed(ROWS_IN_A_FILE))
@@ -113,6 +128,26 @@ public final class Backup {
                                             .reduce(highest, Math::max),
                                     origin));
                         }));
+    }
+
+    /** The roster is read after the beats, so it speaks for a member whose beat has gone meanwhile. */
+    private CompletableFuture<Void> learnSequences() {
+        Roster first = session.rosters().roster();
+        return session.each(
+                        first.members(),
+                        member -> new Beats(session)
+                                .read(member.box())
+                                .thenAccept(stored -> stored.map(
+                                                found -> found.beat().sequences())
+                                        .ifPresent(said -> said.under(first.floor(), first.slots())
+                                                .forEach(this::noteReached))))
+                .thenCompose(_ -> session.roster())
+                .thenAccept(roster -> IntStream.range(0, roster.slots())
+                        .forEach(slot -> noteReached(slot, roster.sequenceReached(slot))));
+    }
+
+    private void noteReached(int slot, long sequence) {
+        reached.merge(slot, sequence, Math::max);
     }
 
     /** Without its definition, such an app would come back with the boxes' defaults. */
@@ -182,6 +217,9 @@ public final class Backup {
      */
     private CompletableFuture<SavedState> follow(AppRow app, long catalog, Binding binding, SavedState found) {
         highest = Math.max(highest, binding.generation());
+        if (binding.ownersSequence() < reached.getOrDefault(binding.slot(), 0L)) {
+            wentBack.add(binding.slot());
+        }
         if (!found.isNone() || binding.fenceOf(app.id()) <= catalog) {
             return completedFuture(found);
         }

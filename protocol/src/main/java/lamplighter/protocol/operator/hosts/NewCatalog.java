@@ -42,8 +42,9 @@ public final class NewCatalog {
                 version - 1, version, totals.slotLimit(), CatalogHead.USUAL_PAGE_SIZE, context.uniqueId());
         var counts = new SlotCounts.Tally(SlotCounts.NONE);
         rows.forEach(row -> counts.replace(null, row));
+        // Any name may now be another customer's than when a stalled command was given.
         var revision =
-                new Revision(empty, ChangedRows.of(rows), totals, counts.counts(), context.uniqueId(), now, false);
+                new Revision(empty, ChangedRows.of(rows), totals, counts.counts(), context.uniqueId(), now, true);
         CompletableFuture<Optional<List<PageRef>>> pages = revision.isDueForCompaction(List.of())
                 ? new Compactor(session, new Catalog(empty, new ETag(""), List.of()), progress, _ -> {})
                         .run(revision.changed(), version)

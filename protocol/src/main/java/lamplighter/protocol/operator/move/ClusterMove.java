@@ -28,6 +28,7 @@ public final class ClusterMove {
      */
     public record Result(long objects, List<String> silent) {}
 
+    private final Context whole;
     private final Context source;
     private final Context cluster;
     private final Context target;
@@ -36,6 +37,7 @@ public final class ClusterMove {
 
     /** @param whole on the whole of the source */
     public ClusterMove(Context whole, Buckets buckets, BucketAddress to, Progress progress) {
+        this.whole = whole;
         source = whole.on(new ClusterBucket(whole.bucket()));
         var quiet = new Context(whole.scheduler(), source.bucket(), whole.random(), (_, _) -> {});
         cluster = whole.on(new MovingBucket(quiet, buckets, _ -> {}));
@@ -84,7 +86,7 @@ public final class ClusterMove {
     }
 
     private CompletableFuture<Result> run(Session fleet, Context from, Context into) {
-        return new Proposal(fleet, from, into, to, progress)
+        return new Proposal(fleet, whole, from, into, to, progress)
                 .begin()
                 .thenCompose(move -> fleet.refreshRoster()
                         .thenCompose(_ -> new Transfer(fleet, from, into, move, progress).run())

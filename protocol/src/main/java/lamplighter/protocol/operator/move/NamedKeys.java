@@ -43,7 +43,8 @@ import lamplighter.protocol.state.roster.Testimony;
  * <p>An object is read once it is in the target. What a later version adds was created there, or its creator takes it along.
  */
 final class NamedKeys {
-    private static final List<String> FIXED = List.of(
+    static final List<String> HEADS = List.of(CatalogHead.KEY, CatalogHead.COPY_KEY);
+    static final List<String> FIXED = List.of(
             EdgeDirectory.KEY,
             RosterChoices.KEY,
             InitialTags.KEY,
@@ -82,7 +83,7 @@ final class NamedKeys {
                         progress,
                         this::carrySlot)
                 .thenCompose(_ -> carrySlotsFrom(open))
-                .thenCompose(_ -> Fanout.each(List.of(CatalogHead.KEY, CatalogHead.COPY_KEY), 1, this::carryCatalog))
+                .thenCompose(_ -> Fanout.each(HEADS, 1, this::carryCatalog))
                 .thenCompose(_ -> carryEach(FIXED.stream()))
                 .thenCompose(_ -> carryRoster());
     }

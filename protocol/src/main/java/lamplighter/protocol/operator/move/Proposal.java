@@ -24,6 +24,7 @@ import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.operator.Meanwhile;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
@@ -48,14 +49,17 @@ final class Proposal {
             Pattern.compile("doctor/[0-9a-f]{16}/.*|" + Cluster.CONVERTED + "[0-9a-f]{16}/" + BucketMove.MARKER_KEY);
 
     private final Session fleet;
+    private final Context whole;
     private final Context source;
     private final Context target;
     private final BucketMove proposed;
     private final Answers answers;
     private StoreTime sourceNow = new StoreTime(0);
 
-    Proposal(Session fleet, Context source, Context target, BucketAddress to, Progress progress) {
+    /** @param whole on the whole of the source */
+    Proposal(Session fleet, Context whole, Context source, Context target, BucketAddress to, Progress progress) {
         this.fleet = fleet;
+        this.whole = whole;
         this.source = source;
         this.target = target;
         proposed = new BucketMove(source.uniqueId(), to, BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0, List.of());
@@ -102,6 +106,7 @@ final class Proposal {
         return fleet.roster()
                 .thenCompose(_ -> requireEmptyTarget())
                 .thenCompose(_ -> requireLoneSource())
+                .thenCompose(_ -> Session.once(whole, Meanwhile::checkNotReplaced))
                 .thenCompose(_ -> Futures.write(source, new Write(BucketMove.KEY, earlier, Json.encode(proposed))))
                 .thenCompose(outcome ->
                         outcome instanceof ConditionalWrite.Landed landed ? ask(landed.tag()) : Futures.done());

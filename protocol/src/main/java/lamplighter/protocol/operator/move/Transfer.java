@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.Failure;
@@ -23,6 +24,7 @@ import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
+import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.move.BucketMove;
@@ -40,6 +42,7 @@ import lamplighter.protocol.state.roster.RosterHead;
 public final class Transfer {
     private static final List<String> FOLDERS =
             List.of(RosterHead.SNAPSHOTS, "catalog/", Binding.PREFIX, StatePage.PREFIX, Beat.PREFIX);
+    private static final Pattern BINDING_OR_BEAT = Pattern.compile(Binding.PREFIX + "\\d+|" + Beat.PREFIX + "[^/]+");
     static final int AT_ONCE = 64;
     private static final int REQUESTS_PER_KEY = 5;
 
@@ -79,7 +82,18 @@ public final class Transfer {
         crossing = new Crossing(source, move, place, wholeTarget.bucket());
     }
 
-    /** Whether the key is one of the cluster's. The bucket may hold other things, which are left alone. */
+    /** Whether the key is one of the cluster's. The bucket may hold other things, even in the same folders, and they are left alone. */
+    private static boolean isOurs(String key) {
+        return key.equals(RosterHead.KEY)
+                || NamedKeys.HEADS.contains(key)
+                || NamedKeys.FIXED.contains(key)
+                || BINDING_OR_BEAT.matcher(key).matches()
+                || StatePage.isKey(key)
+                || PageRef.versionOf(key).isPresent()
+                || RosterHead.Snapshot.epochOfKey(key).isPresent();
+    }
+
+    /** Whether the key lies in the part of the bucket that a move takes. */
     public static boolean takes(String key) {
         return key.equals(RosterHead.KEY)
                 || key.equals(EdgeDirectory.KEY)
@@ -145,7 +159,7 @@ public final class Transfer {
         return listTarget("")
                 .thenCompose(_ -> Futures.list(source, ""))
                 .thenApply(here -> here.entries().stream()
-                        .filter(entry -> takes(entry.key())
+                        .filter(entry -> isOurs(entry.key())
                                 && !there.contains(entry.key())
                                 && !Vacancies.isOne(entry.key(), entry.size()))
                         .map(ListResult.Entry::key)

@@ -34,6 +34,11 @@ public record StatePage(
 
     private static final int DIGEST_DIGITS = 16;
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})-[0-9a-f]{16}");
+    private static final Pattern KEY = Pattern.compile(PREFIX + "\\d+/" + NAME.pattern());
+
+    public static boolean isKey(String key) {
+        return KEY.matcher(key).matches();
+    }
 
     /** All of the slot's pages lie under this. */
     public static String prefix(int slot) {

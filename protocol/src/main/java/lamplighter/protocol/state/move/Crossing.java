@@ -112,8 +112,9 @@ public final class Crossing implements Bucket {
         return key.startsWith(StatePage.PREFIX) || key.startsWith(PageRef.PREFIX);
     }
 
-    private boolean isOutdated(GetResult.Found found) {
-        return Frozen.versionIn(found).isOutdatedIn(move);
+    /** Whether only the target can have a version of the key that counts. */
+    private boolean isVoid(GetResult.Found found) {
+        return Frozen.isProbe(found) || Frozen.versionIn(found).isOutdatedIn(move);
     }
 
     private void getFromSource(
@@ -122,7 +123,7 @@ public final class Crossing implements Bucket {
         Runnable answer = () -> ifUnderWay(
                 reply::accept,
                 () -> reply.accept(
-                        old instanceof GetResult.Found found && !Frozen.isProbe(found) && !isOutdated(found)
+                        old instanceof GetResult.Found found && !isVoid(found)
                                 ? show(key, found, known, missing.now())
                                 : missing),
                 () -> target.get(key, known, reply));
@@ -219,7 +220,7 @@ public final class Crossing implements Bucket {
             switch (result) {
                 case Failure failure -> failed.accept(failure);
                 case GetResult.Found found
-                when Frozen.isOne(found.body()) && !isOutdated(found) ->
+                when Frozen.isOne(found.body()) && !isVoid(found) ->
                     putInSource(
                             Frozen.versionIn(found).outdatedIn(move).inSource(move, key, found.tag()), failed, marked);
                 default -> marked.run();
@@ -263,10 +264,8 @@ public final class Crossing implements Bucket {
                     () -> target.put(write, reply));
         } else if (found == null) {
             refuse.run();
-        } else if (isOutdated(found)) {
+        } else if (isVoid(found)) {
             target.put(write, reply);
-        } else if (write.replaces() == null && Frozen.isProbe(found)) {
-            source.delete(key, found.tag(), _ -> reply.accept(RACED));
         } else if (write.replaces() == null) {
             // It may be an earlier copy of this very write, which the caller will read back and count on.
             freeze(key, found, reply::accept, () -> copy(key, found, reply::accept, refuse));
@@ -311,7 +310,7 @@ public final class Crossing implements Bucket {
                 }
                 // This is how a 404 is checked, and an outdated version must not belie one.
                 source.get(prefix, null, old -> {
-                    if (old instanceof GetResult.Found found && isOutdated(found)) {
+                    if (old instanceof GetResult.Found found && isVoid(found)) {
                         entries.remove(prefix);
                     }
                     answer.run();
@@ -361,10 +360,8 @@ public final class Crossing implements Bucket {
                 found -> {
                     if (found == null) {
                         confirmMissing(key, failed, () -> carried.accept(false));
-                    } else if (isOutdated(found)) {
+                    } else if (isVoid(found)) {
                         carried.accept(Frozen.versionIn(found).tag() != null);
-                    } else if (Frozen.isProbe(found)) {
-                        source.delete(key, found.tag(), _ -> carried.accept(false));
                     } else {
                         boolean written = Frozen.versionIn(found).tag() != null;
                         freeze(key, found, failed, () -> copy(key, found, failed, () -> carried.accept(written)));
@@ -417,7 +414,7 @@ public final class Crossing implements Bucket {
                 () -> readSource(key, failed, found -> {
                     if (found == null) {
                         confirmMissing(key, failed, done);
-                    } else if (isOutdated(found)) {
+                    } else if (isVoid(found)) {
                         done.run();
                     } else {
                         copy(key, found, failed, done);
@@ -462,14 +459,15 @@ public final class Crossing implements Bucket {
         return VerifiedRead.isAsStored(found) || (key.startsWith(Binding.PREFIX) && Checksum.holds(found.body()));
     }
 
-    /** A key that is listed and gives 404 may be there, or long deleted. Only a create can tell. */
+    /** A key that is listed and gives 404 may be there, or long deleted. Only a create can tell, and the key is then the target's alone. */
     private void confirmMissing(String key, Consumer<Failure> failed, Runnable done) {
         CheckedGet.send(source, key, null, result -> {
             if (result instanceof GetResult.Missing) {
                 done.run();
+            } else if (result.equals(CheckedGet.belied(key))) {
+                putInSource(Frozen.newborn(new byte[0]).inSource(move, key, null), failed, done);
             } else {
-                Write probe = Frozen.newborn(new byte[0]).inSource(move, key, null);
-                putInSource(probe, failed, () -> source.delete(key, _ -> done.run()));
+                failed.accept(result instanceof Failure failure ? failure : RACED);
             }
         });
     }

@@ -47,7 +47,7 @@ public record Frozen(
         return new Frozen(null, new StoreTime(0), body, null);
     }
 
-    /** An empty newborn only tested whether its key was free. It stays behind if its create was not answered. */
+    /** An empty newborn only tested whether its key was free. It stays, since its writer may have no right to delete it. */
     static boolean isProbe(GetResult.Found found) {
         return decode(found.body())
                 .filter(frozen -> frozen.tag == null && frozen.body.length == 0)

@@ -40,7 +40,7 @@ public record RosterHead(
     /** Changes stay in the head for at least this long, which is more than two of the slowest polls. */
     public static final Duration STEPS_KEPT = Duration.ofSeconds(25);
 
-    private static final Pattern SNAPSHOT_KEY = Pattern.compile(SNAPSHOTS + "([0-9]{1,18})-.+");
+    private static final Pattern SNAPSHOT_KEY = Pattern.compile(SNAPSHOTS + "([0-9]{1,18})-[0-9a-f]{16}");
     private static final int WRITES_KEPT = 32;
 
     /** An immutable object that holds the whole {@link Roster} of that epoch. */

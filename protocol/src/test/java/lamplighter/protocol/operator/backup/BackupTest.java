@@ -27,6 +27,7 @@ import lamplighter.protocol.operator.recovery.Recovery;
 import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.status.Listing;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.FailedStarts;
@@ -37,6 +38,8 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.HostRow;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final String SHOP = "app0.example";
@@ -96,6 +99,30 @@ class BackupTest {
         assertThat(cluster.rows()).hasSize(25).extracting(HostRow::name).doesNotContain("later.example");
         assertThat(cluster.status().roster().settings().budget()).isEqualTo(900);
         assertThat(world.keys(StatePage.PREFIX)).isNotEmpty().doesNotContainAnyElementsOf(pages);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBindingThatHasGoneBackIsNotCopiedUntilARecoveryAcceptsIt(boolean onlyTheRosterKnows) {
+        String key = Binding.key(cluster.routed(SHOP).app().slot());
+        byte[] earlier = world.body(key);
+        cluster.commit(SHOP, "later");
+        world.runFor(Duration.ofSeconds(10));
+        List.of("a", "b").forEach(cluster::powerOff);
+        if (onlyTheRosterKnows) {
+            cluster.launchBox("test", "c");
+            world.runFor(Duration.ofMinutes(1));
+            cluster.powerOff("c");
+            world.keys(Beat.PREFIX).forEach(world::erase);
+        }
+        world.store(key, earlier);
+
+        assertThatThrownBy(this::backUp).hasMessageContaining(key + " went back");
+        assertThat(files).doesNotContainKey(Manifest.FILE);
+
+        var _ = cluster.recover();
+        files.clear();
+        assertThat(backUp().apps()).isEqualTo(25);
     }
 
     @Test

@@ -78,6 +78,31 @@ class LateFirstReadTest {
         assertThat(cluster.head().version()).isEqualTo(version);
     }
 
+    @ParameterizedTest
+    @MethodSource("commands")
+    void alsoIfTheCatalogWasRebuiltSince(BiFunction<Context, HostChanges, CompletableFuture<?>> command) {
+        HostChanges given = new HostChanges(cluster.context).givenAt(cluster.context.now());
+        world.runFor(A_WHILE);
+        world.await(cluster.changes.deleteApp("alice"));
+        cluster.add(SHOP, "alice");
+        var _ = cluster.recover();
+        long version = cluster.head().version();
+
+        assertThatThrownBy(() -> world.await(command.apply(cluster.context, given)))
+                .hasMessageContaining("is left as it is");
+        assertThat(cluster.head().version()).isEqualTo(version);
+    }
+
+    @Test
+    void itGoesOnIfTheCatalogWasRebuiltJustBeforeIt() {
+        var _ = cluster.recover();
+        var stalled = stall(LateFirstReadTest::remove);
+        world.runFor(A_WHILE);
+        slow.release();
+
+        assertThat(world.await(stalled)).isEqualTo(1);
+    }
+
     @Test
     void alsoIfItStalledBeforeItsFirstCall() {
         HostChanges given = cluster.changes.givenAt(cluster.context.now());

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.bucket.DeleteResult;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.CheckedGet;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Cluster;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A mover has left a probe under a key that was deleted and still listed. */
+/** A mover has left a probe under a key that was deleted and still listed. The policy lets nobody delete it. */
 class CrossingTest {
     private static final String KEY = "beats/a";
 
@@ -24,12 +31,16 @@ class CrossingTest {
     private final BucketMove move = new BucketMove(
             "m", new BucketAddress("s3://to", null), BucketMove.Stage.BEGUN, new StoreTime(0), 0, 0, List.of());
     private final List<Object> replies = new ArrayList<>();
-    private final Context context = world.context("node");
+    private final Context context = new HeldCalls(world.context("node")) {
+        @Override
+        public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+            reply.accept(new Failure(Failure.Kind.REJECTED, "access denied"));
+        }
+    }.context();
     private final Crossing crossing;
 
     CrossingTest() {
-        var whole = new PrefixedBucket(context.bucket(), "to/");
-        crossing = new Crossing(context, move, new PrefixedBucket(whole, move.root()), whole);
+        crossing = crossingFrom(context);
         world.store("to/" + Cluster.KEY, Json.encode(new Cluster(Cluster.FORMAT, "c", false, move.root(), true, null)));
         world.store(BucketMove.KEY, Json.encode(move));
         world.store(KEY, Frozen.newborn(new byte[0]).inSource(move, KEY, null).body());
@@ -53,6 +64,30 @@ class CrossingTest {
     }
 
     @Test
+    void noListingBeliesThat() {
+        CheckedGet.send(crossing, KEY, null, replies::add);
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(replies).singleElement().isInstanceOf(GetResult.Missing.class);
+    }
+
+    @Test
+    void errorsAloneLeaveNone() {
+        var source = new HeldCalls(context) {
+            @Override
+            public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+                reply.accept(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+            }
+        };
+
+        crossingFrom(source.context()).carry("apps/7", replies::add, replies::add, () -> {});
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(replies).singleElement().isInstanceOf(Failure.class);
+        assertThat(world.keys("apps/")).isEmpty();
+    }
+
+    @Test
     void itGivesWayToACreate() {
         byte[] body = {1};
         ConditionalWrite.start(context.on(crossing), new Write(KEY, null, body), replies::add);
@@ -60,5 +95,10 @@ class CrossingTest {
 
         assertThat(replies).singleElement().isInstanceOf(ConditionalWrite.Landed.class);
         assertThat(world.body("to/" + move.root() + KEY)).isEqualTo(body);
+    }
+
+    private Crossing crossingFrom(Context source) {
+        var whole = new PrefixedBucket(context.bucket(), "to/");
+        return new Crossing(source, move, new PrefixedBucket(whole, move.root()), whole);
     }
 }
