@@ -40,7 +40,10 @@ public final class RestoreCommand extends RecoveringCommand {
         report(
                 "Restored",
                 result.recovery(),
-                "the backup began at %s, and lacks later commits and changes to hostnames".formatted(result.at()));
+                "the backup began at %s, and lacks later commits and changes to hostnames".formatted(result.at())
+                        + (result.keys().isEmpty()
+                                ? ""
+                                : "; boxes need these keys for its secrets: " + Words.some(result.keys())));
         return 0;
     }
 

@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.KeyId;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -75,7 +76,7 @@ public record SealingKey(String text) {
 
     /** The key that the secret says it was sealed to, in short. */
     public static String keyOf(String ciphertext) {
-        return "age1..." + ciphertext.substring(0, Math.max(0, ciphertext.indexOf(':')));
+        return KeyId.of(ciphertext).toString();
     }
 
     /** Whether this is the key that the secret says it was sealed to. */
@@ -90,7 +91,7 @@ public record SealingKey(String text) {
 
     /** A box that has the private half says so with this label. */
     String label() {
-        return "secret-key." + id();
+        return new KeyId(id()).label();
     }
 
     /** Age has no associated data, so what a secret belongs to is sealed with it. */

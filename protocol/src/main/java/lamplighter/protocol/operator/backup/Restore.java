@@ -3,6 +3,7 @@ package lamplighter.protocol.operator.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import lamplighter.protocol.operator.recovery.Replacement;
 import lamplighter.protocol.operator.recovery.RiderPolicy;
 import lamplighter.protocol.operator.recovery.SettledRows;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.KeyId;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -29,14 +31,20 @@ import lamplighter.protocol.state.move.Buckets;
  * anything is touched. The rest is a {@link Recovery}, so the fleet is fenced first, and stays halted until all is loaded.
  */
 public final class Restore implements Replacement {
-    /** @param at when the backup began */
-    public record Result(StoreTime at, Recovery.Result recovery) {}
+    /**
+     * @param at when the backup began
+     * @param keys those that its apps need for their secrets
+     */
+    public record Result(StoreTime at, Recovery.Result recovery, List<String> keys) {}
 
     private final BackupReader backup;
+    private final NeededKeys keys;
     private final Function<Context, CompletableFuture<Optional<String>>> objection;
 
-    private Restore(BackupReader backup, Function<Context, CompletableFuture<Optional<String>>> objection) {
+    private Restore(
+            BackupReader backup, NeededKeys keys, Function<Context, CompletableFuture<Optional<String>>> objection) {
         this.backup = backup;
+        this.keys = keys;
         this.objection = objection;
     }
 
@@ -44,7 +52,7 @@ public final class Restore implements Replacement {
     public static Restore of(Archive archive, Progress progress) {
         var backup = new BackupReader(archive);
         backup.verify(progress);
-        return new Restore(backup, _ -> CompletableFuture.completedFuture(Optional.empty()));
+        return new Restore(backup, NeededKeys.of(backup), _ -> CompletableFuture.completedFuture(Optional.empty()));
     }
 
     /** One that knows its bucket's address, and so can ask the backup's {@link Origin}. */
@@ -52,7 +60,7 @@ public final class Restore implements Replacement {
         BucketAddress origin = backup.fleet().origin();
         return origin == null
                 ? this
-                : new Restore(backup, context -> new Origin(origin, buckets).objectionTo(target, context));
+                : new Restore(backup, keys, context -> new Origin(origin, buckets).objectionTo(target, context));
     }
 
     public static CompletableFuture<Result> run(
@@ -61,8 +69,12 @@ public final class Restore implements Replacement {
     }
 
     public CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
-        return Recovery.replacing(context, this, policy, progress)
-                .thenApply(recovery -> new Result(backup.fleet().at(), recovery));
+        return keys.requireHeld(context)
+                .thenCompose(_ -> Recovery.replacing(context, this, policy, progress))
+                .thenApply(recovery -> new Result(
+                        backup.fleet().at(),
+                        recovery,
+                        keys.apps().keySet().stream().map(KeyId::toString).toList()));
     }
 
     @Override

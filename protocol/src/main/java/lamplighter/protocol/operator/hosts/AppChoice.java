@@ -148,7 +148,7 @@ final class AppChoice {
         } else if (other == null) {
             return permits.startEmpty()
                             || permits.adopt()
-                            || !draft.stored().head().restored()
+                            || !draft.stored().head().mayLackApps()
                     ? null
                     : ("the app with id %s was not in the backup or the damaged bucket that this cluster was rebuilt from, so it has no state or"
                                     + " definition; leave app_id empty to make %s a new app, or use --start-empty to start it under that id")

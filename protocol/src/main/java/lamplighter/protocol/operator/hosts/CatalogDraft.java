@@ -260,7 +260,7 @@ final class CatalogDraft {
 
     Revision.Totals totals() {
         return new Revision.Totals(
-                slotLimit, splitting, apps, mark, stored().head().restored());
+                slotLimit, splitting, apps, mark, stored().head().mayLackApps());
     }
 
     Revision revision(String write) {

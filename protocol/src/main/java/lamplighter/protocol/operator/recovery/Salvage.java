@@ -126,7 +126,9 @@ final class Salvage {
                         catalog.head().filter(CatalogHead::splitting).isPresent(),
                         catalog.head().map(CatalogHead::apps).orElse(0L),
                         lacksApps
-                                || catalog.head().filter(CatalogHead::restored).isPresent()));
+                                || catalog.head()
+                                        .filter(CatalogHead::mayLackApps)
+                                        .isPresent()));
     }
 
     private CompletableFuture<Void> writeSlots(boolean readable) {

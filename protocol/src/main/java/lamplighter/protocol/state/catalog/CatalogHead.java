@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes names the last few writes, this one last: that makes the body unique (rule 2), and tells a successor
  *     from another history
  * @param recovered the version at which {@code recover} last rebuilt the catalog, or 0
- * @param restored whether it may lack apps that had state: it comes from a backup, or has lost rows together with state
+ * @param restored whether it comes from a backup, or has lost rows together with state. Null until it is rebuilt, and after a write by 0.6.0.
  * @param slotLimit app number n gets slot n modulo this
  * @param splitting whether apps are still to be spread over the slots, since the limit was raised
  * @param pageSize the entries at which a page is full. The bounds of the log follow from it.
@@ -38,8 +38,7 @@ public record CatalogHead(
         List<String> writes,
         long recovered,
 
-        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean restored,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean restored,
 
         int slotLimit,
         boolean splitting,
@@ -92,7 +91,7 @@ public record CatalogHead(
                 version,
                 List.of(write),
                 recovered,
-                false,
+                null,
                 slotLimit,
                 false,
                 pageSize,
@@ -126,6 +125,11 @@ public record CatalogHead(
                 millis,
                 moves,
                 releases);
+    }
+
+    /** Whether apps that had state may be missing. A rebuilt catalog must say that none is. */
+    public boolean mayLackApps() {
+        return restored == null ? recovered > 0 : restored;
     }
 
     /** How many are granted. */

@@ -26,7 +26,7 @@ public record Revision(
         }
 
         public static Totals of(CatalogHead head) {
-            return new Totals(head.slotLimit(), head.splitting(), head.apps(), head.mark(), head.restored());
+            return new Totals(head.slotLimit(), head.splitting(), head.apps(), head.mark(), head.mayLackApps());
         }
     }
 
@@ -74,7 +74,7 @@ public record Revision(
                 version(),
                 base.writesWith(write),
                 base.recovered(),
-                totals.restored(),
+                base.recovered() == 0 ? null : totals.restored(),
                 totals.slotLimit(),
                 totals.splitting(),
                 base.pageSize(),

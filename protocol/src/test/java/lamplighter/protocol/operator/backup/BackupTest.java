@@ -14,11 +14,13 @@ import java.util.function.Consumer;
 import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.apps.AppDefinitions;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Init;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -72,6 +74,23 @@ class BackupTest {
 
         assertThat(cluster.status().roster().settings().secretKey()).isEqualTo("present");
         assertThat(other.status().roster().settings().secretKey()).isEqualTo("retired");
+    }
+
+    @Test
+    void aRestoreTouchesNothingWhileBoxesRunThatAllLackAKeyOfItsSecrets() {
+        var definitions = new AppDefinitions(cluster.context, cluster.changes, (_, _, _, _) -> "retired:AAAA");
+        world.await(definitions.set(SHOP, Map.of("secret.S", "pw")));
+        backUp();
+        commitAll("later");
+
+        assertThatThrownBy(() -> restore(cluster)).hasMessageContainingAll("age1...retired", SHOP);
+        assertAllHave(cluster, "later");
+
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(world.await(Restore.run(cluster.context, archive, RiderPolicy.NONE_CUT_OFF, Progress.NONE))
+                        .keys())
+                .containsExactly("age1...retired");
     }
 
     @Test
@@ -433,6 +452,39 @@ class BackupTest {
 
         world.await(cluster.changes.add(export, new Permits(false, true), Progress.NONE));
         assertThat(cluster.rows()).extracting(HostRow::name).contains("later.example");
+    }
+
+    @Test
+    void aWriterThatDropsTheMarkOfARestoreLetsNoAppStartEmpty() {
+        backUp();
+        cluster.add("later.example", "later");
+        var export = List.of(new Assignment(
+                "later.example", "later", cluster.routed("later.example").app().id()));
+        var _ = restore(cluster);
+        CatalogHead head = cluster.head();
+        world.store(
+                CatalogHead.KEY,
+                Json.encode(new CatalogHead(
+                        head.version(),
+                        head.writes(),
+                        head.recovered(),
+                        null,
+                        head.slotLimit(),
+                        head.splitting(),
+                        head.pageSize(),
+                        head.apps(),
+                        head.counts(),
+                        head.mark(),
+                        head.pages(),
+                        head.since(),
+                        head.log(),
+                        0,
+                        head.moves(),
+                        new TreeMap<>())));
+        cluster.add("other.example", "other");
+
+        assertThatThrownBy(() -> world.await(cluster.changes.add(export, new Permits(false, false), Progress.NONE)))
+                .hasMessageContaining("was not in the backup");
     }
 
     private Recovery.Result restore(TestCluster into) {

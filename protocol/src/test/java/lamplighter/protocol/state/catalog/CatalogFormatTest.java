@@ -77,7 +77,7 @@ class CatalogFormatTest {
                 13,
                 List.of("aa", "bb"),
                 2,
-                false,
+                null,
                 16384,
                 false,
                 64,
