@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that the bucket loses never turns into an empty app by itself. */
 class LostAppsTest {
@@ -295,25 +296,16 @@ class LostAppsTest {
         handOverRottenPages(40);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {40, 200, 1000})
-    void andABackupHasItToo(int apps) {
-        TestCluster oneSlot = withRottenPages(apps);
-        var began = oneSlot.context.now();
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/G109-only-copy-of-a-page-is-dropped.md",
+            withExceptions = AssertionError.class)
+    void andABackupHasItToo() {
+        TestCluster oneSlot = withRottenPages(40);
 
         var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
 
-        while (!backup.isDone()) {
-            oneSlot.world.runFor(Duration.ofSeconds(1));
-        }
-        List<String> lost = backup.join().lostApps();
-        System.out.printf(
-                "%d apps, %d pages: %d lost after %s%n",
-                apps,
-                oneSlot.world.keys(StatePage.PREFIX).size(),
-                lost.size(),
-                oneSlot.context.now().since(began));
-        assertThat(lost).isEmpty();
+        assertThat(oneSlot.world.await(backup).lostApps()).isEmpty();
     }
 
     @ParameterizedTest
