@@ -26,4 +26,18 @@ A slot that goes with no such check [keeps its copies](G431-copies-end-with-the-
 A backup only reads, so it cannot ask for more, and the table says why no round reads everything. `recover` mends both.
 A drain misses what it cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
 
+**Reading every page in turn.** A backup's reads leave no trace, and no listing shows this damage. So an owner sees the same with and without it, and can only find it by reading all its pages, all the time.
+The commit "Try reading every page of state in turn" does that, with three pages in each round, and has a backup wait until all have had their turn. In one slot whose every page had rotted, on virtual time:
+
+| apps | pages | lost in the backup | the backup took |
+|---|---|---|---|
+| 40 | 13 | 0 | 69 s |
+| 200 | 71 | 0 | 6 min |
+| 1,000 | 349 | 0 | 30 min |
+
+A first version counted the pages that the backup could reach. A rotten inner page hides the rest, so it lost 198 of 200 apps. The count must come from a listing.
+
+It works, and was taken out for its cost. A large slot's round goes from one request to four, for ever, which was not run against the large incidents. A backup waits as long for a page that nobody has:
+by computation, an hour and a half with a million apps. It stays the fix to take if those costs are accepted.
+
 **Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `andABackupHasItToo`, which is expected to fail. The script is `upgrade-in-place-drops-the-only-copy`.
