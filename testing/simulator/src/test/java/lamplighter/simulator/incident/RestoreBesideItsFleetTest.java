@@ -32,7 +32,7 @@ class RestoreBesideItsFleetTest extends Incident {
     private final BackupFolder backup = new BackupFolder();
     private ObjectTable target;
 
-    private void abandonAMove() {
+    private void backUpAFleet() {
         fleet = new SimulatedFleet(new World(seed, trace), FleetSpec.of(1, 2, 1, 1, Settings.DEFAULT, Set.of()));
         endUsualFaults();
         fleet.allowMoves();
@@ -40,6 +40,10 @@ class RestoreBesideItsFleetTest extends Incident {
         target = fleet.store().whereabouts().add(TARGET, Set.of());
         runFor(20);
         complete(fleet.operator().backUp(backup));
+    }
+
+    private void abandonAMove() {
+        backUpAFleet();
         Command mover = fleet.operator().moveCluster(VirtualStore.FIRST_BUCKET, TARGET);
         mover.process().trap("put cluster"::equals, mover::kill);
         runUntil(mover::isOver);
@@ -108,6 +112,20 @@ class RestoreBesideItsFleetTest extends Incident {
 
         if (runsThatCommitOnceNodesStartInTheTarget() > 1) {
             throw new KnownGapsTest.Gap("only one run of the app has its commits confirmed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/G605-rehearsal-fences-production-out.md",
+            withExceptions = KnownGapsTest.Gap.class)
+    void aRehearsalRunsNoSecondCopy() {
+        backUpAFleet();
+
+        restoreInto(TARGET);
+
+        if (runsThatCommitOnceNodesStartInTheTarget() > 1) {
+            throw new KnownGapsTest.Gap("only one copy of the app runs");
         }
     }
 
