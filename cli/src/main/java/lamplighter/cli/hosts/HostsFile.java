@@ -40,6 +40,9 @@ final class HostsFile {
 
     private static final String NO_HEADER = "a file with several columns needs the header hostname,app";
 
+    /** What databases and scripts write for a missing value. Their other marks are not valid names. */
+    private static final Pattern MISSING_VALUE = Pattern.compile("(?i:null)|None|nil|undefined|NA|NaN|nan");
+
     private static final int MOST_ROWS = 20_000_000;
 
     /** Beyond this many, it is not a list with faults but some other file. */
@@ -239,6 +242,12 @@ final class HostsFile {
             throw new IllegalArgumentException(("'%s' has no dot and looks like a heading or a total;"
                             + " remove the line, or use `hosts add` if it is a hostname")
                     .formatted(written));
+        }
+        // An export passes, since it has ids.
+        if (id.isEmpty() && MISSING_VALUE.matcher(app).matches()) {
+            throw new IllegalArgumentException(("the app '%s' looks like a missing value;"
+                            + " empty the cell, or give its app_id or use `hosts add` if that is its name")
+                    .formatted(app));
         }
         add(
                 new Assignment(

@@ -176,6 +176,21 @@ class HostsFileTest {
         assertProblem("hostname,app,app_id\na.example,x\napp,hostname,note\n", "line 3: it is a second header");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL", "null", "None", "nil", "undefined", "NA", "NaN", "nan", "\\N", "(null)", "#N/A"})
+    void aMarkForAMissingValueIsNoApp(String mark) {
+        assertProblem("hostname\tapp\na.example\tnullable\nb.example\t" + mark, "line 3: ");
+        assertProblem("hostname,app,app_id\na.example," + mark + "," + mark, "line 2: ");
+    }
+
+    @Test
+    void butAnExportMayHaveAnAppOfThatName() {
+        var file = parse("hostname,app,app_id\na.example,NULL," + "a".repeat(32));
+
+        assertThat(file.problems()).isEmpty();
+        assertThat(file.assignments()).extracting(Assignment::app).containsExactly("NULL");
+    }
+
     @Test
     void aTitleAboveAPlainListIsNamedAsOne() {
         assertProblem("Our domains\na.example\n", "line 1: it has a space, as a title does");
