@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.operator.OperatorException;
+import lamplighter.protocol.operator.OperatorException.Kind;
 import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.hosts.HostChanges;
@@ -52,7 +53,7 @@ final class SlotMove {
         this.session = session;
         this.changes = changes;
         orders = changes.orders();
-        target = serving(session.rosters().roster(), box);
+        target = serving(session.rosters().roster(), box, Kind.NOT_FOUND);
     }
 
     /** Throws unless the app may use the box. */
@@ -118,7 +119,7 @@ final class SlotMove {
     }
 
     private void checkTarget(Roster roster) {
-        if (serving(roster, target.box()).number() != target.number()) {
+        if (serving(roster, target.box(), Kind.UNAVAILABLE).number() != target.number()) {
             throw OperatorException.conflict(target.box() + " has restarted; try again");
         }
     }
@@ -154,10 +155,11 @@ final class SlotMove {
         });
     }
 
-    private Member serving(Roster roster, String box) {
+    /** @param ifAbsent a box that dies during the move is a passing fault, and the caller may not even have named it */
+    private Member serving(Roster roster, String box, Kind ifAbsent) {
         Member member = roster.named(box);
         if (member == null) {
-            throw OperatorException.notFound("no box named " + box + " is running; see 'lamplighter boxes'");
+            throw new OperatorException(ifAbsent, "no box named " + box + " is running; see 'lamplighter boxes'");
         }
         boolean drained = roster.isDrained(member.profile());
         if (drained || !takesApps.contains(member.state())) {

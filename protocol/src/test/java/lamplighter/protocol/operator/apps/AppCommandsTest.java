@@ -15,6 +15,7 @@ import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.fleet.Draining;
 import lamplighter.protocol.operator.hosts.Assignment;
@@ -242,6 +243,18 @@ class AppCommandsTest {
 
         assertThatThrownBy(() -> move(target)).hasMessageContaining("no box named " + target);
         assertThat(cluster.serving(APP)).isNotNull();
+    }
+
+    @Test
+    void theDeathOfTheBoxThatAMoveChoseIsAPassingFault() {
+        cluster.startBoxes("a", "b");
+        cluster.powerOff(owner().equals("a") ? "b" : "a");
+
+        assertThatThrownBy(() -> move(null))
+                .hasMessageContaining("no box named")
+                .isInstanceOfSatisfying(
+                        OperatorException.class,
+                        e -> assertThat(e.kind()).isEqualTo(OperatorException.Kind.UNAVAILABLE));
     }
 
     private Optional<String> restart() {
