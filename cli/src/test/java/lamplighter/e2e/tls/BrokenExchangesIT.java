@@ -69,6 +69,13 @@ class BrokenExchangesIT {
     }
 
     @Test
+    void aClientThatCouldNotSeeACutIsRefused() throws Exception {
+        assertThat(curl(terminator, SHOP, "--http1.0", "--no-alpn", "--include", "--request-target", "/cut")
+                        .orFail())
+                .containsPattern("^HTTP/1.[01] 505");
+    }
+
+    @Test
     void aVisitorWhoLeavesAQuietStreamFreesItsPlace() throws Exception {
         var _ = curl(terminator, SHOP, "--request-target", "/stream", "--max-time", "3");
 

@@ -121,7 +121,8 @@ class TerminatorsIT {
     }
 
     private static void tellsTheAppTheTruth(Terminator terminator, String version) throws Exception {
-        var options = new ArrayList<>(List.of("--http" + version, "--interface", "127.0.0.2"));
+        var options = new ArrayList<>(
+                List.of("--http" + version, "--interface", "127.0.0.2", "--header", "Host: " + SHOP + ":8443"));
         for (String name : List.of(
                 "X-Forwarded-For",
                 "X-Forwarded-Host",
@@ -141,8 +142,9 @@ class TerminatorsIT {
 
         assertThat(headers)
                 .containsEntry("x-forwarded-for", "127.0.0.2, 127.0.0.1")
-                .containsEntry("x-forwarded-proto", "https");
-        assertThat(headers.get("x-forwarded-host")).startsWith(SHOP);
+                .containsEntry("x-forwarded-proto", "https")
+                .containsEntry("host", SHOP + ":8443")
+                .containsEntry("x-forwarded-host", SHOP + ":8443");
         assertThat(headers.values()).noneMatch(value -> value.contains("untrue"));
     }
 
