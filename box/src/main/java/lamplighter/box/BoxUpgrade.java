@@ -59,6 +59,7 @@ final class BoxUpgrade implements Upgradable {
             SavedBox box,
             List<SavedApp> apps,
             @Nullable List<SavedApp.Request> outlasting,
+            @Nullable List<SavedApp.Owed> owed,
             List<SavedApp.Size> sizes,
             GuardLink.Saved guard,
             GuardedLauncher.@Nullable Saved launcher) {}
@@ -117,6 +118,9 @@ final class BoxUpgrade implements Upgradable {
                     box.restored(request.route().slot(), request.route().app().id()),
                     request,
                     pid -> requireNonNull(carriers.get(pid)));
+        }
+        for (SavedApp.Owed app : requireNonNullElse(state.owed(), List.<SavedApp.Owed>of())) {
+            agent.apps.restoreOwed(box.restored(app.slot(), app.id()));
         }
         predecessor.takeOver();
         agent.acting.complete(null);
@@ -186,6 +190,7 @@ final class BoxUpgrade implements Upgradable {
                 box.save(),
                 agent.apps.save(carried),
                 agent.apps.saveOutlasting(carried),
+                agent.apps.saveOwed(),
                 agent.apps.sizes(),
                 guard.save(descriptors::add),
                 launcher == null ? null : launcher.save(descriptors::add));

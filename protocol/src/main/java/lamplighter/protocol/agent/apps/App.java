@@ -395,6 +395,15 @@ final class App {
                 current.toCarry().stream().map(carried::add).toList());
     }
 
+    boolean isOwedARun() {
+        return summoned && !hasLeft && tenure.isOpen();
+    }
+
+    /** An earlier agent owed it. {@link #tend} starts it, unless the run that is inherited serves. */
+    void inheritOwedRun() {
+        summoned = true;
+    }
+
     /** Takes over the run that an earlier agent had. */
     WatchedRun restore(SavedApp saved) {
         versions.wasRead(saved.settled());
@@ -570,6 +579,8 @@ final class App {
         }
         if (fault == null) {
             host.events().fellAsleep(tenure.app().name(), why);
+        } else if (exit == AppRun.Exit.CLEAN && !runIsOnTrial && mayBeJob(last.definition())) {
+            jobIsDone(why, last.launchedAt);
         } else {
             failed(fault, exit, last.launchedAt, last.activity.hasBegun(), last.hasRequests());
         }
@@ -583,6 +594,24 @@ final class App {
         }
     }
 
+    private boolean mayBeJob(Definition definition) {
+        return definition.schedule().isPresent() && !habits.alwaysOn();
+    }
+
+    /** It never listened, which fails only its visitors. No other box is asked for, since that would do the work again. */
+    private void jobIsDone(String why, LocalTick began) {
+        summoned = false;
+        returning &= versions.hasTrial();
+        unasked.reset();
+        if (waiting.isEmpty() && !isAwaitedAtEdges()) {
+            health.forgetFailures();
+            health.answered();
+            host.events().fellAsleep(tenure.app().name(), why);
+        } else {
+            host.events().failed(tenure.app().name(), why, health.pauseAfter(why, began, false));
+        }
+    }
+
     /** A version that fails its trial says nothing about the box, or about the version that returns. */
     private void failed(String fault, AppRun.Exit exit, LocalTick began, boolean hadListened, boolean hadRequests) {
         if (runIsOnTrial) {
@@ -591,8 +620,7 @@ final class App {
         } else {
             Duration pause = health.failed(fault, began, hadListened, hadRequests);
             host.events().failed(tenure.app().name(), fault, pause);
-            // A job that did its work and never listened must not do it again and again.
-            summoned &= versions.settled().runsUnasked() && exit != AppRun.Exit.CLEAN;
+            summoned &= versions.settled().runsUnasked();
             returning &= versions.hasTrial();
         }
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges one app on this box by what its requests meet (rule 15): whether it must pause before its next start, what to
- * report of it, and when to try it on another box. Only an answer shows that it works.
+ * report of it, and when to try it on another box. Only an answer, or a scheduled job's success, shows that it works.
  */
 final class AppHealth {
     /** Runs in a row that fail with no answer before the app is moved: fewer if the app has never answered here. */
@@ -116,18 +116,27 @@ final class AppHealth {
             return Duration.ZERO;
         }
         LocalTick now = clock.now();
-        String reason = cause.substring(0, Math.min(cause.length(), MOST_REASON_CHARS));
-        Duration pause = backoff.failed(startedAt, now, hadListened);
-        if (pause.isPositive() || !runHasAnswered) {
-            trouble = (hadListened ? "it keeps failing: " : "it does not start: ") + reason;
-        }
+        Duration pause = pauseAfter(cause, startedAt, hadListened);
         if (!runHasAnswered) {
             failuresInARow += now.since(startedAt).compareTo(SLOW_FAILURE) >= 0 ? 2 : 1;
             if (failuresInARow >= (hasEverAnswered ? FAILURES_IF_PROVEN : FAILURES_IF_NEW)) {
-                tenure.cannotStart(version, now.since(startedAt), reason, lacksImage);
+                tenure.cannotStart(version, now.since(startedAt), shortened(cause), lacksImage);
             }
         }
         return pause;
+    }
+
+    /** As {@link #failed}, but it counts towards no move. */
+    Duration pauseAfter(String cause, LocalTick startedAt, boolean hadListened) {
+        Duration pause = backoff.failed(startedAt, clock.now(), hadListened);
+        if (pause.isPositive() || !runHasAnswered) {
+            trouble = (hadListened ? "it keeps failing: " : "it does not start: ") + shortened(cause);
+        }
+        return pause;
+    }
+
+    private static String shortened(String cause) {
+        return cause.substring(0, Math.min(cause.length(), MOST_REASON_CHARS));
     }
 
     /** Returns whether its requests are to be refused. */

@@ -125,6 +125,11 @@ public final class HostedApps implements Apps {
                         .toList();
     }
 
+    public List<SavedApp.Owed> saveOwed() {
+        return new TreeMap<>(appsBySlot)
+                .values().stream().flatMap(SlotApps::saveOwed).toList();
+    }
+
     public List<SavedApp.Size> sizes() {
         return box.sizes();
     }
@@ -145,6 +150,10 @@ public final class HostedApps implements Apps {
     public void restore(Gate gate, AppTenure app, SavedApp.Request saved, LongFunction<Carrier> carriers) {
         slotApps(app.tenure())
                 .restoreOutlasting(carriers.apply(saved.carrier()).standIn(gate, app, saved), saved.since());
+    }
+
+    public void restoreOwed(AppTenure app) {
+        slotApps(app.tenure()).restoreOwed(app);
     }
 
     /** What was saved is another agent's now. No task may have run in between. */

@@ -30,6 +30,9 @@ public record SavedApp(
     /** What a box has measured of an app, which may be asleep. */
     public record Size(AppId app, long neededBytes, long startCpuMillis) {}
 
+    /** An app that is owed a run with no visitor. It may be between two failed starts. */
+    public record Owed(int slot, AppId id) {}
+
     /** @param readyAt null while the run is starting */
     public record Times(
             @Nullable LocalTick readyAt,

@@ -131,6 +131,17 @@ final class SlotApps {
         standIn.noteRunIsGone();
     }
 
+    Stream<SavedApp.Owed> saveOwed() {
+        return apps.entrySet().stream()
+                .filter(entry -> entry.getValue().app.isOwedARun())
+                .map(entry ->
+                        new SavedApp.Owed(tenure.slot(), entry.getKey().app().id()));
+    }
+
+    void restoreOwed(AppTenure app) {
+        usageOf(app).app.inheritOwedRun();
+    }
+
     /** The agent has handed over. What no app has seen goes back to its edge, and from there to the next agent. */
     void passOn() {
         Set<AppRequest> staying = new HashSet<>(outlasting());

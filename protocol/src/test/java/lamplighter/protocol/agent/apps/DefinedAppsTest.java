@@ -245,6 +245,54 @@ class DefinedAppsTest {
     }
 
     @Test
+    void aLongJobThatSucceedsIsNeitherMovedNorReported() {
+        startLongJob();
+
+        shop.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(shop.complaints).isEmpty();
+        assertThat(box.troubles()).isEmpty();
+    }
+
+    @Test
+    void itsVisitorIsRefusedAndDoesNotMoveItEither() {
+        startLongJob();
+        shop.visit();
+
+        shop.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(shop.answers).containsExactly("app-failed");
+        assertThat(shop.complaints).isEmpty();
+        assertThat(box.runs).hasSize(1);
+    }
+
+    private void startLongJob() {
+        shop.definition = definition(1, "schedule", "0 * * * *");
+        shop.startSleep = 100;
+        box.apps.wake(shop, 1);
+        box.pass(12);
+    }
+
+    @Test
+    void aWakeThatIsOwedPassesToTheNextAgent() {
+        shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
+        box.apps.wake(shop, 1);
+        box.apps.wake(box.app("served"), 1);
+        box.pass(70);
+        var next = new TestBox();
+
+        assertThat(box.apps.saveOwed())
+                .containsExactly(new SavedApp.Owed(box.slot(), shop.app().id()));
+        next.apps.restoreOwed(next.app("shop"));
+        next.pass(5);
+
+        assertThat(next.awake()).containsExactly("shop");
+        assertThat(next.apps.saveOwed()).isEmpty();
+    }
+
+    @Test
     void anAppThatMayNoLongerRunHereIsStoppedAndRefusedByName() {
         serveVersionOne();
         var awakeWhenDone = new ArrayList<List<String>>();

@@ -23,7 +23,11 @@ final class AgentUpgrade {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(45);
 
     private record State(
-            SavedBox box, List<SavedApp> apps, List<SavedApp.Request> outlasting, List<SavedApp.Size> sizes) {}
+            SavedBox box,
+            List<SavedApp> apps,
+            List<SavedApp.Request> outlasting,
+            List<SavedApp.Owed> owed,
+            List<SavedApp.Size> sizes) {}
 
     /** A box that has handed over, and the way by which the acting one hears of its requests. */
     private static final class Retired {
@@ -117,6 +121,7 @@ final class AgentUpgrade {
                                             last.box.save(),
                                             runs.hosted.save(last.requests),
                                             runs.hosted.saveOutlasting(last.requests),
+                                            runs.hosted.saveOwed(),
                                             runs.hosted.sizes()))),
                             State.class)
                     .orElseThrow();
@@ -139,6 +144,7 @@ final class AgentUpgrade {
                                     next.restored(app.slot(), app.id()),
                                     app,
                                     process -> retired.get((int) process).carrier)));
+            state.owed().forEach(app -> apps.restoreOwed(next.restored(app.slot(), app.id())));
             state.outlasting()
                     .forEach(request -> apps.restore(
                             next.gate(),
