@@ -8,7 +8,6 @@
 supervisord acts once a second, which is just the default third, so it can also lose a close race with no other program.
 
 **Tried.** [Waiting a whole timeout](G213-tini-doubles-the-sigterm.md#a-whole-timeout-for-each-wrapper-undone) lost the commits of commoner apps.
-[Tracing by ptrace](../stopping.md#tracing) ended it, but lost commits that are kept without it.
 
 **Fix.** The guard [traces the process](../stopping.md#tracing) as it stops, and so knows what it has been sent.
 
