@@ -33,3 +33,9 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | By reading: a deploy of a scheduled job that never listens fails its trial when the job exits 0. | G586 |
 | By reading: `restore` puts the backup's drains back without a word. | `Restore` |
 | About 10 in 40,000 converted ids are all digits, which a spreadsheet rounds. | `hosts export` |
+| An app with no state or definition that loses a name just before an outage could not wake in the ride, in 1 run of 5. | `SlotMembers.check` |
+| A drain that meets an outage of 14 s cuts, with 504, requests that the outage alone would only delay. The manual says that they are cut at `--drain-timeout`, and bounds the whole wait. A clock that stopped would break that bound, and delay the handover of a box whose commits are stuck. | `QuietMoment.await`, unlike `SlotApps.drain` |
+| By reading: an outage made of throttles widens G123 from 6 s to 20 s. | [G123](bugs/G123-early-commit-keeps-an-app-dark.md) |
+| By reading: balancing looks at "stay awake" only as its wait begins. | `SlotApps.awaitQuiet`, `awaitLull` |
+| By reading: 32 apps without room hide failing ones from a beat. | `StartReport` |
+| With a sound store, a drain beside an eviction took 28 s, cut 7 requests with 504, and gave 503 `moving` 16 times for one name. Two slots were given up through a beat. It was not traced. | `load-and-check`, recommended settings, seed 25 |

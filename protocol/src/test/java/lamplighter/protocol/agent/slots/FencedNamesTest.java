@@ -13,6 +13,7 @@ import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.operator.hosts.HostChanges;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Customers sign up beneath a wildcard, while an edge that is behind routes to the wildcard's app. */
 class FencedNamesTest {
@@ -26,11 +27,6 @@ class FencedNamesTest {
         cluster.add("neighbour.test", "neighbour");
         cluster.startBoxes("a");
         behind = cluster.routed("own.test");
-        cluster.add("first.shop.test", "neighbour");
-        assertThat(admits("first.shop.test")).isFalse();
-        cluster.add("second.shop.test", "neighbour");
-        assertThat(admits("first.shop.test")).isFalse();
-        behind = cluster.routed("own.test");
     }
 
     @Test
@@ -40,6 +36,44 @@ class FencedNamesTest {
 
         assertThat(List.of("own.test", "www.shop.test")).allMatch(this::admits);
         assertThat(List.of("x.shop.test", "y.shop.test")).noneMatch(this::admits);
+    }
+
+    @Test
+    void soItStaysHoweverLongTheEdgeIsBehind() {
+        cluster.add("x.shop.test", "neighbour");
+        cluster.world.runFor(Duration.ofMinutes(5));
+        cluster.add("y.shop.test", "neighbour");
+
+        assertThat(admits("own.test")).isTrue();
+        assertThat(List.of("x.shop.test", "y.shop.test")).noneMatch(this::admits);
+    }
+
+    @Test
+    void andIfTheyAreTooManyForAnOrderToName() {
+        List<String> names =
+                IntStream.range(0, 100).mapToObj(n -> "c" + n + ".shop.test").toList();
+        cluster.add(
+                names.stream().map(name -> new Assignment(name, "neighbour")).toList());
+
+        assertThat(admits("own.test")).isTrue();
+        assertThat(names).noneMatch(this::admits);
+    }
+
+    @Test
+    void aNameStaysRefusedOnceItsFenceHasFoldedIntoTheSlots() {
+        cluster.add("x.shop.test", "neighbour");
+        fenceManyOtherApps();
+        cluster.add("y.shop.test", "neighbour");
+
+        assertThat(admits("x.shop.test")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G611-edge-behind-a-whole-fence.md", withExceptions = AssertionError.class)
+    void anUnchangedNameIsServedHoweverManyChangesTheEdgeHasMissed() {
+        fenceManyOtherApps();
+
+        assertThat(admits("own.test")).isTrue();
     }
 
     @Test
@@ -90,6 +124,15 @@ class FencedNamesTest {
         }
 
         assertThat(List.of("x.shop.test", "own.test")).noneMatch(this::admits);
+    }
+
+    private void fenceManyOtherApps() {
+        for (int n = 0; n < 60; n++) {
+            cluster.add("other" + n + ".test", "other" + n);
+        }
+        for (int n = 0; n < 60; n++) {
+            cluster.replace("other" + n + ".test", "neighbour");
+        }
     }
 
     private boolean admits(String hostname) {
