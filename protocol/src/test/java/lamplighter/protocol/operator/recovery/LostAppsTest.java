@@ -296,16 +296,25 @@ class LostAppsTest {
         handOverRottenPages(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {40, 200})
+    void andABackupHasItToo(int apps) {
+        TestCluster oneSlot = withRottenPages(apps);
+
+        var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
+
+        oneSlot.world.runFor(Duration.ofMinutes(15));
+
+        assertThat(backup).isDone();
+        assertThat(backup.join().lostApps()).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(
             value = "journal/bugs/G109-only-copy-of-a-page-is-dropped.md",
             withExceptions = AssertionError.class)
-    void andABackupHasItToo() {
-        TestCluster oneSlot = withRottenPages(40);
-
-        var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
-
-        assertThat(oneSlot.world.await(backup).lostApps()).isEmpty();
+    void aHandoverMendsASlotThatItCannotReadInTime() {
+        handOverRottenPages(6000);
     }
 
     @ParameterizedTest
