@@ -20,7 +20,7 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | By reading: in a registry's outage, balancing may move running apps to a new box that cannot fetch their images. | `warden/placement` |
 | By reading: deploys whose images are at hand have no limit at a hung registry. | `Preparer.fetchForDeploy`, G479 |
 | For the next fix of G478: a slot that waits over 10 s for a fetch counts as deserted, so another class may take it. A deploy to a pool with no live box was not tried. | `Dealer.SPOKEN_FOR` |
-| Beneath dumb-init, `app & ...; exec cat` loses most last commits. The second signal is [dumb-init's own](stopping.md#tracing), and only a tracer could drop it. | `more-stops`, `Termination` |
+| Beneath dumb-init, `app & ...; exec cat` loses most last commits. The second signal is [dumb-init's own](stopping.md#tracing-undone), and only a tracer could drop it. | `more-stops`, `Termination` |
 | A redial reaches the peer as an empty connection that closes cleanly, at times before the old one is read. | `Redial` |
 | By reading: a box's limit for its handover counts one stop timeout, though a stop can take several. | `Agent.drain` |
 | By reading: a guard that ends with its filter shut misses a socket behind a closed window if its run was gone before. That session lasts until the next guard, or the database's keepalive. | `StrandedSockets.close`, G510 |

@@ -21,10 +21,10 @@ A test with real programs then found three faults in when a wait begins: [beneat
 | All processes with no handler go last | Not built. A trap runs only once the script's `sleep` has died, and a log formatter in Node has a handler. |
 | The guard holds every pipe open | The last lines are lost. So it holds only [one whose reader cannot wait](bugs/G522-reading-script-dies-before-its-app.md). |
 | Freeze the children, so that a signal passed on shows as pending | Not built. A master that stops its workers by a message would wait for frozen ones. It also needs cgroups. |
-| Trace deliveries by ptrace | [Built, and undone](#tracing). |
+| Trace deliveries by ptrace | [Built, and undone](#tracing-undone). |
 | Count them at the `signal_deliver` tracepoint | Not built. It stops no thread, so it might end G410 on a box that is root, though not G523. The test machine had no tracefs mounted, and its kernel's settings were not to be changed. |
 
-## Tracing
+## Tracing, undone
 
 cee0c404 seized each process that has a handler and a parent, and moved no signal. If another's SIGTERM came first, the guard sent none. If the guard's came first, the next was dropped.
 So a master that signals twice was heard twice, and a signal from the process itself or a descendant always passed.
@@ -41,15 +41,21 @@ The figures are last commits lost. Those on a box are of a Node app under the de
 | The guard is paused for 4 s or 25 s, just before a wrapper passes the signal on | 0 of 2 | **2 of 2** |
 | A script saves after its worker, whose trap ends in `trap - TERM; (kill $$)` | 0 of 1 | **1 of 1** |
 
-It was to be kept only if it lost nothing that the rule keeps, so the last two rows undid it (d3ffc3ae). **It was then restored,** since the old loss takes only plain use, and the new one takes a guard that stalls for 3 s during a stop.
-
-The last row is mended: a repeat is dropped only if its sender was in the run when the stop began. A first try allowed only ancestors, and lost 6 of 6 commits of a daemon whose script signals it late.
+It was to be kept only if it lost nothing that the rule keeps, so the last two rows undid it.
 
 - **A traced thread waits for its tracer** at every signal and every new thread. The agent kills a guard that is silent for 3 s, and the app dies unasked. A pause of 2 s lost nothing, with stalls taken off the stop's clock.
   A tracer in another process would only move the fault there.
-- **A sender may be gone** when its signal is delivered. That is the likely reason why the subshell's signal was taken for a wrapper's, and dropped.
+- **A sender may be gone** when its signal is delivered. That is the likely reason why the subshell's signal was taken for a wrapper's, and dropped. Tracing forks too might mend it.
 
-It also saw nothing of `sigwait` or `signalfd`, and had to stay off without cgroups, where a tracer could hold up the SIGSTOP that freezes an app.
+It also saw nothing of `sigwait` or `signalfd`, and had to stay off without cgroups, where a tracer could hold up the SIGSTOP that freezes an app. It was not tried on a box that is not root.
+
+**It was restored once (c67c5fef),** since the old loss takes only plain use, and the new one seemed to take a stalled guard. That build mended the last row, by dropping a repeat only from a process that was there when the stop began.
+An independent test then found two losses in plain use within ten minutes, so it was undone again:
+
+| case | untraced | traced | likely cause |
+|---|---|---|---|
+| A threaded Python app beneath `timeout` | 0 | **21 of 22** | Under a tracer, SIGCONT and ignored signals wake other threads, and one of those takes the SIGTERM. Python's waiting main thread never hears of it. |
+| Node with `process.once`, beneath dumb-init and a script that forwards | 1 of 22 | **14 of 22** | Two signals that came together, and so counted as one, now come apart. |
 
 **Signalling every traced process at once** would have removed most of the rule. It ended G412's case, but lost `MASTER forwards dumb-init APP`, a master that signals twice, and an app that needs its child as it saves.
 

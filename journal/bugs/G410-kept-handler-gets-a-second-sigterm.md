@@ -1,4 +1,4 @@
-# G410: an app that keeps its handler gets a second SIGTERM (narrowed)
+# G410: an app that keeps its handler gets a second SIGTERM (open)
 
 **Found by** [the table of start scripts](../stopping.md). It is what remains of G92, G213 and G392. 0.6.0 sent the second signal at once.
 
@@ -8,10 +8,8 @@
 
 **Tried.** [Waiting a whole timeout](G213-tini-doubles-the-sigterm.md#a-whole-timeout-for-each-wrapper-undone) lost the commits of commoner apps.
 
-**Fix.** The guard [traces the process](../stopping.md#tracing) as it stops, and so knows what it has been sent.
+[Tracing by ptrace](../stopping.md#tracing-undone) ended it, but lost commits that are kept without it. On a box, an app that saves for 1.5 s beneath npm or tini loses 6 of 6.
 
-**Cost.** Each signal and new thread of a traced process waits for the guard. If the guard stalls for over 3 s just then, the app is killed before it hears its wrapper's signal.
+**Left to try.** The `signal_deliver` tracepoint.
 
-**Still open** without cgroups, where ptrace is refused, and for an app that takes the signal by `sigwait` or `signalfd`. The `signal_deliver` tracepoint, which would hold nothing up, is untried.
-
-**Tests.** `TerminationTest.repeats`. Without cgroups: `TerminationTest.anAppThatKeepsItsHandlerAndOutlivesItsScriptGetsOneSignal`, expected to fail.
+**Test.** `TerminationTest.anAppThatKeepsItsHandlerAndOutlivesItsScriptGetsOneSignal`, expected to fail.

@@ -22,6 +22,6 @@ A wrapped script that ends in `sleep infinity & wait` likewise ended without run
 | W | X, while it saves | X is signalled later than W |
 
 The three contradict each other, and the trees look alike before the first signal, to a tracer too. 0.6.0 gave up the third, and this rule gives up the first.
-[Signalling all at once under a tracer](../stopping.md#tracing) saved the first and lost the third, which is now a line of `scriptsAndMasters`.
+[Signalling all at once under a tracer](../stopping.md#tracing-undone) saved the first and lost the third, which is now a line of `scriptsAndMasters`.
 
 **Tests.** `TerminationTest.parentsThatPassNothingOn`. `aSidecarWithAHandlerLastsUntilItsAppIsAsked` is expected to fail.

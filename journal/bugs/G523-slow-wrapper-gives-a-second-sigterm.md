@@ -1,4 +1,4 @@
-# G523: a slow wrapper gives a second SIGTERM (narrowed)
+# G523: a slow wrapper gives a second SIGTERM (open)
 
 **Found by** an independent test of how apps are stopped (`supervisords-app-gets-two-sigterms`, with `ONLY=beside`).
 
@@ -8,11 +8,8 @@
 supervisord acts once a second, which is just the default third, so it can also lose a close race with no other program.
 
 **Tried.** [Waiting a whole timeout](G213-tini-doubles-the-sigterm.md#a-whole-timeout-for-each-wrapper-undone) lost the commits of commoner apps.
+[Tracing by ptrace](../stopping.md#tracing-undone) ended it, but lost commits that are kept without it.
 
-**Fix.** The guard [traces the process](../stopping.md#tracing) as it stops, and so knows what it has been sent.
+**Left to try.** Pause the wrapper while the app saves. But the wrapper may itself be saving, or be reading the app's output.
 
-**Cost.** As for G410.
-
-**Still open** without cgroups, where ptrace is refused, and for an app that takes the signal by `sigwait` or `signalfd`. Likewise if the wrapper starts a program to send it, such as `pkill`.
-
-**Tests.** `TerminationTest.repeats`. Without cgroups: `TerminationTest.anAppGetsOneSignalBeneathAWrapperThatIsSlowToPassItOn`, expected to fail.
+**Test.** `TerminationTest.anAppGetsOneSignalBeneathAWrapperThatIsSlowToPassItOn`, expected to fail.

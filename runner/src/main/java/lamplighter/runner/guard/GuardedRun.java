@@ -68,10 +68,6 @@ final class GuardedRun implements LiveRun {
     private Runnable whenReached = () -> {};
     private Duration stopTimeout = Duration.ZERO;
     private Supplier<Duration> stopClock = () -> Duration.ZERO;
-
-    /** For how long the guard has stalled while it traced the run, which may have had to wait for it. */
-    private Duration heldUp = Duration.ZERO;
-
     private Timer nextLook = Timer.NONE;
     private Timer deadline = Timer.NONE;
 
@@ -271,7 +267,7 @@ final class GuardedRun implements LiveRun {
             phase = Phase.ASKED;
             ending = Ending.other("stopped");
             stopTimeout = timeout;
-            stopClock = () -> clock.get().minus(heldUp);
+            stopClock = clock;
             giveTimeToStop();
             askToStop.run();
             if (phase == Phase.ASKED) {
@@ -293,9 +289,6 @@ final class GuardedRun implements LiveRun {
                 .toList();
         termination = new Termination(processes, stopTimeout, stopClock.get());
         whenGone(termination::releasePipes);
-        if (!enclosure.freezesBySignal()) {
-            termination.watchDeliveries();
-        }
         follow(termination);
     }
 
@@ -304,15 +297,7 @@ final class GuardedRun implements LiveRun {
             if (begun.look(stopClock.get())) {
                 giveTimeToStop(); // The wait was not that process's time.
             }
-            boolean traces = begun.traces();
-            Duration latest = stopClock.get().plus(LONGEST_PAUSE);
-            thread.after(Termination.LOOK_GAP, () -> {
-                Duration stall = stopClock.get().minus(latest);
-                if (traces && stall.isPositive()) {
-                    heldUp = heldUp.plus(stall);
-                }
-                follow(begun);
-            });
+            thread.after(Termination.LOOK_GAP, () -> follow(begun));
         }
     }
 

@@ -8,19 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.HeldPipe;
 import lamplighter.runner.linux.Manners;
-import lamplighter.runner.linux.OneSigterm;
 import lamplighter.runner.linux.ProcessStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each process of a run one SIGTERM. Many handlers take a second for an order to exit at once, and a parent such as npm or tini
- * passes its own on. {@link OneSigterm} cannot always prevent that repeat, and a parent may stop its children in an order that matters.
- * So a process is signalled at once, unless:
+ * Gives each process of a run one SIGTERM. Many handlers take a second for an order to exit at once, a parent such as npm or tini
+ * passes its own on, and Linux does not show whether it has. So a process is signalled at once, unless:
  *
  * <ul>
  *   <li>It heeds the signal. It is then left to its ancestors, up to the nearest with a handler, until they have exited or have had
@@ -40,12 +36,6 @@ final class Termination {
     /** Each takes a descriptor. */
     private static final int MOST_HELD = 16;
 
-    /** Each takes a thread. */
-    private static final int MOST_WATCHED = 16;
-
-    /** To trace a process that is loading a program waits for the disk. */
-    private static final Duration LONGEST_ATTACH = Duration.ofMillis(250);
-
     private final Duration patience;
 
     /** The longest wait and a whole timeout. */
@@ -64,7 +54,6 @@ final class Termination {
 
     private static final class Member {
         final ProcessHandle process;
-        final OneSigterm sigterm;
         final int pid;
         final ProcessStat before;
         final boolean heeds;
@@ -119,13 +108,6 @@ final class Termination {
             this.process = process;
             this.before = before;
             this.parent = parent;
-            sigterm = new OneSigterm(
-                    process,
-                    Stream.iterate(parent, Objects::nonNull, above -> above.parent)
-                            .limit(MOST_WATCHED)
-                            .filter(above -> above.heeds && !above.before.catchesTerm())
-                            .map(above -> above.sigterm)
-                            .toList());
             pid = (int) process.pid();
             heeds = before.catchesTerm() || Manners.mayBeInit(pid);
             hasTrap = before.catchesTerm() && Manners.isShell(pid);
@@ -217,25 +199,8 @@ final class Termination {
         }
     }
 
-    /** Before the first look. It changes no signal's time. */
-    void watchDeliveries() {
-        Set<Integer> ids = Set.copyOf(
-                members.stream().map(one -> OneSigterm.ownId(one.process)).toList());
-        CompletableFuture.allOf(members.stream()
-                        .filter(one -> one.parent != null && one.before.catchesTerm())
-                        .limit(MOST_WATCHED)
-                        .map(one -> one.sigterm.watch(ids))
-                        .toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, LONGEST_ATTACH.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-    }
-
-    boolean traces() {
-        return members.stream().anyMatch(one -> one.sigterm.isTraced());
-    }
-
     boolean isDone() {
-        return members.stream().noneMatch(Member::waits) && held.isEmpty() && !traces();
+        return members.stream().noneMatch(Member::waits) && held.isEmpty();
     }
 
     /** Signals those whose wait is over, and says whether there were any. */
@@ -286,7 +251,7 @@ final class Termination {
             if (one.waits() && !spared.contains(one) && isDue(one, now, anAppWaits)) {
                 one.asked = true;
                 one.signalledAt = now;
-                sent |= one.sigterm.send(one.mayHearFromAbove);
+                sent |= one.process.destroy();
             }
             one.mayHearFromAbove = one.parent != null && one.parent.mayPassItOn();
         }

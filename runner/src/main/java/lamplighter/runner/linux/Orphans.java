@@ -34,8 +34,7 @@ public final class Orphans {
     }
 
     private static void keepReaping(Scheduler scheduler) {
-        // A wait for a live one would take the news of a signal from the thread that traces it.
-        adopted().stream().filter(ProcessStat::isZombie).forEach(pid -> WAITPID.call(pid, 0, WNOHANG));
+        adopted().forEach(pid -> WAITPID.call(pid, 0, WNOHANG));
         scheduler.after(REAP_GAP, () -> keepReaping(scheduler));
     }
 }

@@ -127,11 +127,6 @@ public final class PlainEnclosures implements Enclosures {
         }
 
         @Override
-        public boolean freezesBySignal() {
-            return true;
-        }
-
-        @Override
         public List<Integer> processes() {
             return groups.leaders().stream()
                     .flatMap(leader -> processesOf(leader.pid()).stream())

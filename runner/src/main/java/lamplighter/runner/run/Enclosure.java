@@ -33,11 +33,6 @@ public interface Enclosure {
         return false;
     }
 
-    /** Whether it is frozen by a signal, which a tracer could hold up. */
-    default boolean freezesBySignal() {
-        return false;
-    }
-
     List<Integer> processes();
 
     /** Those processes, parents first, in a form that is safe to signal. */

@@ -47,7 +47,6 @@ class TerminationTest {
     Path folder;
 
     private GuardFixture fixture;
-    private boolean withCgroups = true;
 
     @TestFactory
     Stream<DynamicTest> scriptsAndMasters() throws Exception {
@@ -203,23 +202,9 @@ class TerminationTest {
                 """);
     }
 
-    @TestFactory
-    Stream<DynamicTest> repeats() throws Exception {
-        return allSave(ofSeconds(30), """
-                trap 'kill $p; await asked' TERM; SAVE_SECONDS=15 $APP & p=$!; idle
-                trap 'await asked; kill $p; wait $p' TERM; SAVE_SECONDS=15 $APP dies & p=$!; idle
-                trap 'await asked; kill $(cat pid); await saved' TERM; (SAVE_SECONDS=15 $APP dies &); idle
-                SAVE_SECONDS=15 $MASTER forwards $APP
-                trap 'kill $p; await asked; kill $p; wait $p; : >saved' TERM; SAVE_SECONDS=600 $APP & p=$!; idle
-                trap : TERM; sh -c 'trap "trap - TERM; kill $$" TERM; : >ready; while :; do sleep 1; done'; : >saved
-                trap : TERM; sh -c 'trap "trap - TERM; (kill $$)" TERM; : >ready; while :; do sleep 1; done'; : >saved
-                """);
-    }
-
     @Test
     @ExpectedToFail(value = "journal/bugs/G410-kept-handler-gets-a-second-sigterm.md", withExceptions = Gap.class)
     void anAppThatKeepsItsHandlerAndOutlivesItsScriptGetsOneSignal() throws Exception {
-        withCgroups = false;
         stop(ofHours(1), List.of("trap 'kill $p; await asked' TERM; SAVE_SECONDS=25 $APP & p=$!; idle"));
         if (!hasSaved(0)) {
             throw new Gap();
@@ -238,7 +223,6 @@ class TerminationTest {
     @Test
     @ExpectedToFail(value = "journal/bugs/G523-slow-wrapper-gives-a-second-sigterm.md", withExceptions = Gap.class)
     void anAppGetsOneSignalBeneathAWrapperThatIsSlowToPassItOn() throws Exception {
-        withCgroups = false;
         stop(
                 ofSeconds(24),
                 List.of("trap 'await asked; kill $p; wait $p' TERM; SAVE_SECONDS=15 $APP dies & p=$!; idle"));
@@ -271,7 +255,7 @@ class TerminationTest {
         try (var programs = getClass().getResourceAsStream("stopping.py")) {
             Files.copy(programs, folder.resolve("stopping.py"));
         }
-        fixture = new GuardFixture(folder, GuardFixture::command, WORDS, timeout, withCgroups);
+        fixture = GuardFixture.ofCommand(folder, WORDS, timeout);
         fixture.lease(ofHours(1));
         for (int run = 0; run < lines.size(); run++) {
             String line = lines.get(run);
