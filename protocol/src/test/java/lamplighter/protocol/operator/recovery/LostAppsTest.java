@@ -303,7 +303,9 @@ class LostAppsTest {
 
         var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
 
-        oneSlot.world.runFor(Duration.ofMinutes(15));
+        for (int minute = 0; minute < 15; minute++) {
+            oneSlot.world.runFor(Duration.ofMinutes(1));
+        }
 
         assertThat(backup).isDone();
         assertThat(backup.join().lostApps()).isEmpty();
