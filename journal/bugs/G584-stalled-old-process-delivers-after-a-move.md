@@ -7,8 +7,8 @@
 **Cause.** The acting agent counted a carried request as over once it had *sent* the order to cut it. On waking, the old process relayed what waited in its sockets before it read that order.
 
 **Fix.** Such a request counts as unread until its carrier has answered for it or is gone. Only then does the kernel's count begin. Stops and handovers do not wait for that, since they end the app.
+The first version forgot the doubt at a second upgrade, and in a [merge](G580-leaving-visitors-keep-a-moved-name-dark.md), as a second test showed (`second-upgrade-forgets-a-stalled-carrier`, `merge-forgets-a-stalled-carrier`).
 
-**Cost.** The name waits for a stalled process, and after the hang timeout its old app is restarted.
-By reading, a second upgrade during that stall forgets the doubt. That was not tried.
+**Cost.** The name waits for a stalled process, and after the hang timeout its old app is restarted. Another upgrade waits for that process too, and fails after 45 s.
 
-**Test.** `CarriedRequestsTest.aHostnameLeavesOnlyOnceTheLastAgentHasCutItsRequests` and `orOnceItsAppHasBeenEnded`. Both fail without the fix. In the script the app now reads none.
+**Test.** `CarriedRequestsTest.aHostnameLeavesOnlyOnceTheLastAgentHasCutItsRequests` and the three after it. All fail without the fix. In the script the app now reads none.

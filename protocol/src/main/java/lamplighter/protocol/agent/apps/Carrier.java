@@ -49,6 +49,10 @@ public final class Carrier {
         List.copyOf(requests.values()).forEach(StandIn::end);
     }
 
+    boolean hasObeyed() {
+        return unconfirmed.isEmpty();
+    }
+
     AppRequest standIn(Gate gate, AppTenure tenure, SavedApp.Request saved) {
         var request = new StandIn(gate, tenure, saved);
         request.noteReply(saved.reply());

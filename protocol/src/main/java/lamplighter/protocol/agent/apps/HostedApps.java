@@ -2,9 +2,11 @@ package lamplighter.protocol.agent.apps;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +48,7 @@ public final class HostedApps implements Apps {
     private final Scheduler traffic;
     private final AppGuard guard;
     private final BoxContext box;
+    private final Set<Carrier> earlierAgents = new HashSet<>();
     private final RecentCount refused = new RecentCount(Duration.ofSeconds(1));
 
     /** By slot: the protocol opens a slot's next tenure only once the last is vacated. */
@@ -107,7 +110,7 @@ public final class HostedApps implements Apps {
     /** Whether they can be {@linkplain #save saved}. This and what follows, up to {@link #passOn}, are for the traffic thread. */
     public boolean areAtRest() {
         Preparer preparer = host.preparer();
-        return preparer == null || preparer.isIdle();
+        return (preparer == null || preparer.isIdle()) && earlierAgents.stream().allMatch(Carrier::hasObeyed);
     }
 
     /** For another agent on this machine, while the box is at rest. It changes nothing here. */
@@ -141,15 +144,18 @@ public final class HostedApps implements Apps {
 
     /** @param carriers by their processes */
     public void restore(Gate gate, AppTenure app, SavedApp saved, LongFunction<Carrier> carriers) {
-        slotApps(app.tenure())
-                .restore(
-                        app, saved, request -> carriers.apply(request.carrier()).standIn(gate, app, request));
+        slotApps(app.tenure()).restore(app, saved, request -> standIn(gate, app, request, carriers));
     }
 
     /** One of {@link #saveOutlasting}. */
     public void restore(Gate gate, AppTenure app, SavedApp.Request saved, LongFunction<Carrier> carriers) {
-        slotApps(app.tenure())
-                .restoreOutlasting(carriers.apply(saved.carrier()).standIn(gate, app, saved), saved.since());
+        slotApps(app.tenure()).restoreOutlasting(standIn(gate, app, saved, carriers), saved.since());
+    }
+
+    private AppRequest standIn(Gate gate, AppTenure app, SavedApp.Request saved, LongFunction<Carrier> carriers) {
+        Carrier carrier = carriers.apply(saved.carrier());
+        earlierAgents.add(carrier);
+        return carrier.standIn(gate, app, saved);
     }
 
     public void restoreOwed(AppTenure app) {

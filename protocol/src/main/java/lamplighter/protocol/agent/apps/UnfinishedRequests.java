@@ -1,11 +1,14 @@
 package lamplighter.protocol.agent.apps;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -145,7 +148,7 @@ final class UnfinishedRequests {
                     clock.now(),
                     request.hasReply(),
                     request.isReopenedByClient(),
-                    request.mayStillBeRelayed() ? onceCut(request) : run.unreadBytes(request));
+                    request.mayStillBeRelayed() ? new OnceCut(request) : run.unreadBytes(request));
             add(entry);
             request.whenFinished(() -> {
                 entries.remove(entry);
@@ -158,18 +161,21 @@ final class UnfinishedRequests {
     }
 
     /** A count that began any sooner would stop watching a connection that is empty for now. */
-    private LongSupplier onceCut(AppRequest request) {
-        return new LongSupplier() {
-            private @Nullable LongSupplier count;
+    private final class OnceCut implements LongSupplier {
+        private final AppRequest request;
+        private @Nullable LongSupplier count;
 
-            @Override
-            public long getAsLong() {
-                if (count == null && !request.mayStillBeRelayed()) {
-                    count = run.unreadBytes(request);
-                }
-                return count == null ? 1 : count.getAsLong();
+        OnceCut(AppRequest request) {
+            this.request = request;
+        }
+
+        @Override
+        public long getAsLong() {
+            if (count == null && !request.mayStillBeRelayed()) {
+                count = run.unreadBytes(request);
             }
-        };
+            return count == null ? 1 : count.getAsLong();
+        }
     }
 
     /** An earlier agent does not say which requests were left unfinished, only when the last one ended. */
@@ -188,13 +194,31 @@ final class UnfinishedRequests {
         }
     }
 
-    /** These are the first. The entries stay in the order of their ends. */
+    /**
+     * These are the first, and stay in the order of their ends. Those that the run has read lose nothing by it. The others would wait
+     * for all of its connections, and so are merged only if they alone are too many.
+     */
     private void mergeByRoute(List<Entry> oldest) {
-        var merged = new LinkedHashMap<@Nullable Route, Entry>();
+        record Kind(@Nullable Route route, boolean isRead) {}
+
+        Set<Entry> read = oldest.stream()
+                .filter(entry -> entry.isPassed() && !entry.isLeftBehind())
+                .collect(toSet());
+        boolean areOthersMany = oldest.size() - read.size() > MOST;
+        var merged = new LinkedHashMap<Object, Entry>();
         for (Entry entry : oldest) {
             entries.remove(entry);
-            merged.putLast(
-                    entry.route, merged.containsKey(entry.route) ? new Entry(entry.route, entry.endedAt) : entry);
+            var kind = new Kind(entry.route, read.contains(entry));
+            if (!kind.isRead() && (!areOthersMany || entry.unreadBytes instanceof OnceCut)) {
+                merged.put(entry, entry);
+            } else if (merged.putIfAbsent(kind, entry) != null) {
+                LocalTick end = entry.endedAt;
+                merged.putLast(
+                        kind,
+                        kind.isRead()
+                                ? new Entry(kind.route(), end, end, true, false, () -> 0)
+                                : new Entry(kind.route(), end));
+            }
         }
         merged.sequencedValues().reversed().forEach(entries::addFirst);
     }

@@ -81,17 +81,48 @@ class CarriedRequestsTest {
         assertThat(next.started()).containsExactly("shop", "shop");
     }
 
+    @Test
+    void howeverManyOtherVisitorsLeave() {
+        var next = new TestBox();
+        TestBox.TestApp inherited = next.app("shop");
+        AtomicBoolean left = removeAHostname(next, inherited, new ArrayList<>());
+
+        for (int i = 0; i < 9000; i++) {
+            inherited.hangUp("busy.test");
+            next.pass(1.0 / 300);
+        }
+
+        assertThat(left).isFalse();
+    }
+
+    @Test
+    void theNextUpgradeWaitsForThatCutToo() {
+        var next = new TestBox();
+        var unheard = new ArrayList<RequestNote>();
+        var _ = removeAHostname(next, unheard);
+
+        next.pass(10);
+        assertThat(next.apps.areAtRest()).isFalse();
+
+        unheard.forEach(carried::obey);
+        assertThat(next.apps.areAtRest()).isTrue();
+    }
+
     private AtomicBoolean removeAHostname(TestBox next, List<RequestNote> orders) {
+        return removeAHostname(next, next.app("shop"), orders);
+    }
+
+    private AtomicBoolean removeAHostname(TestBox next, TestBox.TestApp inherited, List<RequestNote> orders) {
         shop.replies = AppRequest.ReplyKind.WEBSOCKET;
         shop.download = Duration.ofHours(1);
         shop.visit();
+        shop.visit();
         box.pass(1);
-        TestBox.TestApp inherited = next.app("shop");
         var carrier = new Carrier(1, orders::add);
         box.apps.save(carried).forEach(saved -> next.apps.restore(next, inherited, saved, _ -> carrier));
         carried.reportTo(carrier::heard);
         var left = new AtomicBoolean();
-        next.apps.endRequests(inherited, _ -> true, () -> left.set(true));
+        next.apps.endRequests(inherited, route -> route.hostname().equals("shop"), () -> left.set(true));
         inherited.visitEvery(1);
         return left;
     }

@@ -52,6 +52,16 @@ class LeavingVisitorsTest {
         assertThat(left).isDone();
     }
 
+    @Test
+    void andNotForAnotherNamesUnreadMessage() {
+        shop.leaveAMessageUnread();
+        hangUpFor(8, n -> n < 2 ? "quiet.test" : "busy.test");
+        remove("quiet.test");
+        box.pass(5);
+
+        assertThat(left).isDone();
+    }
+
     private void remove(String hostname) {
         box.apps.endRequests(shop, route -> route.hostname().equals(hostname), () -> left.complete(null));
     }

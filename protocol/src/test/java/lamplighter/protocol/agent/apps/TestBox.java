@@ -243,6 +243,8 @@ final class TestBox implements Machine, Tenure, Gate {
         AppRequest.ReplyKind replies = AppRequest.ReplyKind.PLAIN;
         long unread;
 
+        private long unreadElsewhere;
+
         private TestApp(String name) {
             this.name = name;
         }
@@ -255,6 +257,11 @@ final class TestBox implements Machine, Tenure, Gate {
             var visit = new Visit(this, name, path, takes);
             apps.serve(visit);
             return visit.outcome;
+        }
+
+        /** A connection that stays open has a message that the app never reads. */
+        void leaveAMessageUnread() {
+            unreadElsewhere = 1;
         }
 
         /** A visitor who leaves before the answer. */
@@ -414,7 +421,7 @@ final class TestBox implements Machine, Tenure, Gate {
 
         @Override
         public LongSupplier unreadBytes(@Nullable AppRequest request) {
-            return () -> app.unread;
+            return () -> app.unread + (request == null ? app.unreadElsewhere : 0);
         }
 
         @Override
