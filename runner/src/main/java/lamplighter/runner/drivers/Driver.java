@@ -91,13 +91,14 @@ public final class Driver implements RunKind {
         }
     }
 
+    /** Quotes nothing but an address of this machine: the line may be the app's, with a secret in it, and endings go to the bucket. */
     private String verified(String printed, Enclosure enclosure) throws IOException {
         if (enclosure.isEmpty()) {
             throw new IOException("left no process in $LAMPLIGHTER_CGROUP");
         }
         String address = printed.replaceFirst("^localhost:", "127.0.0.1:");
         if (!RunSockets.isLocal(address)) {
-            throw new IOException("printed '" + printed + "', which is no IP:PORT of this machine");
+            throw new IOException("printed a first line that is no IP:PORT of this machine");
         }
         if (!new RunSockets(sockets, address, enclosure.members()).listensAlone()) {
             throw new IOException(

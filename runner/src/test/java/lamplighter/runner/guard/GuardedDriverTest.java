@@ -133,6 +133,17 @@ class GuardedDriverTest {
         assertThat(fixture.lines("stopping")).hasSize(1);
     }
 
+    @Test
+    void anEndingDoesNotQuoteALineThatIsNoAddress() throws Exception {
+        Process container = new ProcessBuilder("sleep", "600").start();
+        containers.add(container);
+        Files.writeString(Path.of(fixture.lines("cgroup").getFirst(), "cgroup.procs"), Long.toString(container.pid()));
+
+        Files.writeString(folder.resolve("address"), "connecting to postgres://shop:dummy-pw@db.invalid/shop\n");
+
+        assertThat(awaitEnd()).contains("no IP:PORT").doesNotContain("dummy-pw");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noConnectionPassesThatLeadsToAProgramThatSharesThePort(boolean appDefersAccepting) throws Exception {
