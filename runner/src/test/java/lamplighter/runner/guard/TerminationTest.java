@@ -98,6 +98,17 @@ class TerminationTest {
                 """);
     }
 
+    /** At one pipeful for each look, this would take five minutes. */
+    @Test
+    void aLoudAppIsNotSlowedOnceItsReaderHasGone() throws Exception {
+        stop(ofSeconds(60), List.of("mkfifo pipe; LAST_BYTES=4000000 LAST_WRITES=100 $APP >pipe & exec $HELPER <pipe"));
+        assertThat(hasSaved(0)).isTrue();
+        eventually(
+                "the pipe is let go",
+                () -> Thread.getAllStackTraces().keySet().stream()
+                        .noneMatch(thread -> thread.getName().equals("held-pipe")));
+    }
+
     @TestFactory
     Stream<DynamicTest> daemons() throws Exception {
         return allSave(ofHours(1), """
@@ -226,6 +237,18 @@ class TerminationTest {
         stop(
                 ofSeconds(24),
                 List.of("trap 'await asked; kill $p; wait $p' TERM; SAVE_SECONDS=15 $APP dies & p=$!; idle"));
+        if (!hasSaved(0)) {
+            throw new Gap();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G627-launcher-that-reads-its-app-dies-first.md", withExceptions = Gap.class)
+    void anAppSavesThoughTheLauncherThatReadsItExitsAtOnce() throws Exception {
+        stop(
+                ofHours(1),
+                List.of(
+                        "exec /usr/bin/python3 -c 'import subprocess, sys; subprocess.check_output(sys.argv[1:])' $APP"));
         if (!hasSaved(0)) {
             throw new Gap();
         }

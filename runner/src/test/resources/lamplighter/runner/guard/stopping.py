@@ -20,7 +20,8 @@ def app(repeat: str = "exits") -> None:
             signal.signal(signal.SIGTERM, lambda *_: repeat == "ignores" or os._exit(1))
         Path("asked").touch()
         time.sleep(float(os.environ.get("SAVE_SECONDS", "3")))
-        os.write(1, b"." * int(os.environ.get("LAST_BYTES", "1")))
+        for _write in range(int(os.environ.get("LAST_WRITES", "1"))):
+            os.write(1, b"." * int(os.environ.get("LAST_BYTES", "1")))
         Path("saved").touch()
         os._exit(0)
 
