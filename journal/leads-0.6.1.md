@@ -39,3 +39,6 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | By reading: balancing looks at "stay awake" only as its wait begins. | `SlotApps.awaitQuiet`, `awaitLull` |
 | By reading: 32 apps without room hide failing ones from a beat. | `StartReport` |
 | With a sound store, a drain beside an eviction took 28 s, cut 7 requests with 504, and gave 503 `moving` 16 times for one name. Two slots were given up through a beat. It was not traced. | `load-and-check`, recommended settings, seed 25 |
+| `dumb-init npm start` lost 13 of 14 last commits. | [G410](bugs/G410-kept-handler-gets-a-second-sigterm.md), or dumb-init's own second signal |
+| With `--without-cgroups`, an app beneath dumb-init or `tini -g` is never served, probably because it leaves the process group. | `PlainEnclosures` |
+| By reading: idle two-way streams keep their room, which might give an echo a 504. And the data that G561 now keeps may widen G441. | `UploadRoom`, `StrandedSockets` |

@@ -54,8 +54,8 @@ An independent test then found two losses in plain use within ten minutes, so it
 
 | case | untraced | traced | likely cause |
 |---|---|---|---|
-| A threaded Python app beneath `timeout` | 0 | **21 of 22** | Under a tracer, SIGCONT and ignored signals wake other threads, and one of those takes the SIGTERM. Python's waiting main thread never hears of it. |
-| Node with `process.once`, beneath dumb-init and a script that forwards | 1 of 22 | **14 of 22** | Two signals that came together, and so counted as one, now come apart. |
+| A threaded Python app beneath `timeout` | 0 of 38 | **32 of 38** | Under a tracer, SIGCONT and ignored signals wake other threads, and one of those takes the SIGTERM. Python's waiting main thread never hears of it. |
+| Node with `process.once`, beneath dumb-init and a script that forwards | 4 of 46 | **38 of 70** | Two signals that came together, and so counted as one, now come apart. |
 
 **Signalling every traced process at once** would have removed most of the rule. It ended G412's case, but lost `MASTER forwards dumb-init APP`, a master that signals twice, and an app that needs its child as it saves.
 

@@ -1,4 +1,4 @@
-# G588: a WebSocket lost its client's last messages
+# G588: a WebSocket loses its client's last messages (open)
 
 **Found by** an independent test of clients. 0.6.0 has it too.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Each hop closed a tunnel 5 s after its client had left, however far behind the app was. The app's next write drew a reset.
 
-**Fix.** `Outbound.closeTunnel` waits while bytes are unsent or, as the kernel says, messages are unread by the app. The connection keeps its place among the app's sockets, and claims `UploadRoom` for what is queued.
+**Tried, and undone.** In dd562820 a tunnel stayed open for up to a minute while messages were unread, and the app got all 150. But it kept its place among the app's sockets.
+An independent test had 150 visitors a second each send a message to a feed that never reads, and leave. 3,482 of 7,498 WebSockets and 46 of 99 pages then got 503 or waited, which is worse.
+An upgrade in place still lost the messages, and so did a long backlog in the edge's kernel.
 
-**Cost.** One more question to the kernel when a client leaves. An app that writes, but never reads its messages or the end of its input, gets its reset after a minute and not 5 s.
+**Left to try.** Have such tunnels give way to live visitors, and count them in a node's drain.
 
-**Bounds.** Nothing has confirmed these messages to their sender. They are given up after a minute with no progress seen, or after 5 s if there is no room, and a stop does not wait for them. An edge sees no progress in what its own kernel holds.
-
-**Test.** `ChangesInPlaceTest.anAppThatIsBehindGetsAWebSocketsLastMessage`. The script is `websocket-loses-its-last-messages`.
+**Test.** `ChangesInPlaceTest.anAppThatIsBehindGetsAWebSocketsLastMessage`, expected to fail. The script is `websocket-loses-its-last-messages`.

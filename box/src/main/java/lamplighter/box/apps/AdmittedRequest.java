@@ -23,7 +23,6 @@ import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.runner.sockets.HeldSockets;
 import lamplighter.runner.sockets.ReplyWriter;
-import lamplighter.runner.sockets.UnreadBytes;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Shares;
@@ -308,12 +307,6 @@ final class AdmittedRequest extends AppRequest implements Observer {
     @Override
     public boolean awaitsDelivery() {
         return delivering;
-    }
-
-    @Override
-    public long unreadMessageBytes() {
-        long spare = exchange.bytesSinceMessage().orElse(0);
-        return new UnreadBytes(() -> appsAddress, spare, requireNonNull(exchange.sentFrom())).getAsLong();
     }
 
     @Override

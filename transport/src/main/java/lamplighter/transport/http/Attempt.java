@@ -441,9 +441,6 @@ final class Attempt {
             deliver(connection);
             return;
         }
-        if (was == State.TUNNEL && !exchange.isOpen() && deliverLastMessages(connection)) {
-            return;
-        }
         if (room != null) {
             room.release();
         }
@@ -458,20 +455,6 @@ final class Attempt {
         } else {
             connection.retire();
         }
-    }
-
-    /** A WebSocket's client may leave while its app is far behind. False if there is no room for what waits here. */
-    private boolean deliverLastMessages(Outbound connection) {
-        UploadRoom.Claim claim = exchange.newClaim();
-        claim.update(connection.unsentBytes(), 0);
-        if (!claim.isGranted()) {
-            return false;
-        }
-        connection.closeTunnel(exchange::unreadMessageBytes, () -> {
-            claim.release();
-            loop.acquirer().forget(this);
-        });
-        return true;
     }
 
     /** Its sender may have left on hearing the status, with the body unread, or megabytes of it still on their way. */

@@ -553,10 +553,6 @@ public final class Exchange {
         return observer.awaitsDelivery();
     }
 
-    long unreadMessageBytes() {
-        return observer.unreadMessageBytes();
-    }
-
     void deliveryEnded() {
         observer.deliveryEnded();
     }

@@ -72,11 +72,6 @@ public interface Observer {
     /** That upload's connection has closed, before or after {@link #ended}. */
     default void deliveryEnded() {}
 
-    /** Of a WebSocket whose client has left: how much of its messages the kernel still holds for the app. */
-    default long unreadMessageBytes() {
-        return 0;
-    }
-
     /** Called once: the reply was handed to the socket, or the client or the upstream went away. */
     default void ended() {}
 }

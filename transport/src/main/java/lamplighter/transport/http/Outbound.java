@@ -15,7 +15,6 @@ import java.nio.channels.NotYetConnectedException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +28,6 @@ final class Outbound extends Connection {
 
     /** In place of {@link #LINGER} after a small upload, whose reply may well be a stream that nobody wants. */
     private static final Duration BRIEF_LINGER = Duration.ofMillis(250);
-
-    /** A tunnel's backlog is given up once it has not been seen to change for this long. */
-    private static final Duration BACKLOG_STALL = Duration.ofMinutes(1);
 
     private final Pool pool;
     private final Upstream upstream;
@@ -181,25 +177,6 @@ final class Outbound extends Connection {
     /** Discards input until the peer closes too, since a reset could destroy what it has yet to read. */
     void closeGently() {
         closeOnceDelivered(Duration.ZERO, () -> false);
-    }
-
-    /** Closes gently once the peer has read all. Any sooner, its next write would draw a reset. */
-    void closeTunnel(LongSupplier unread, Runnable closed) {
-        var _ = channel.closeFuture().addListener(_ -> closed.run());
-        beginLingering();
-        awaitBacklog(unread, 0, Duration.ZERO);
-    }
-
-    private void awaitBacklog(LongSupplier unread, long before, Duration still) {
-        long backlog = unsentBytes() + unread.getAsLong();
-        Duration stillNow = backlog == before ? still.plus(LINGER) : Duration.ZERO;
-        lookAgain(LINGER, () -> {
-            if ((backlog > 0 || isDelivering()) && stillNow.compareTo(BACKLOG_STALL) < 0) {
-                awaitBacklog(unread, backlog, stillNow);
-            } else {
-                close();
-            }
-        });
     }
 
     private void beginLingering() {
