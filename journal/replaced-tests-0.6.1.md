@@ -87,6 +87,7 @@
 | `LateWritesIT.likewiseIfTheBoxRestarts…` got its reset from a SIGTERM | It gets it from a lost lease, and then restarts the box. It asserts the same. | A clean stop now resets nothing. `likewiseIfTheBoxGetsSigtermDuringTheCut` has the old fault, and is expected to fail. |
 | `LateDataTest.unlessItResumes` thawed after a minute, and was expected to fail | It thaws once a guard has looked at the held socket, and demands all the data. `aStoppedAppsDataOutlastsALapseOfAnyLength` has a long lapse. | The minute only waited for a look, and would race the kernel's timeout ([G561](bugs/G561-lapse-drops-a-stopped-apps-data.md)). |
 | `DeployTest.anAppStaysWhereItIsWhileTheBoxThatItGoesToFetches` and `itDoesNotMoveIfThatFetchFails` | `DeployToAnotherPoolTest.aVisitorIsServedDuringTheFetch` and `itDoesNotMoveIfThatFetchFails`, expected to fail in their last assertions alone, and `DeployTest.anAppReturnsToItsPoolIfTheBoxThatItWentToCannotFetch` | They tested an order that went with the fix of [G478](bugs/G478-deploy-to-another-pool-refuses-visitors.md). |
-| `DeployTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain` | The same, with `soIsOneThatComesWithASecret` as its second case | It was expected to fail between the two fixes of [G481](bugs/G481-tag-set-again-during-a-start.md). It, `aRepeatedSetOfAnUnmovedTagLeavesTheRollbacksTarget` and `DefinitionModelTest` now read `rollbackTarget()` for `earlier()`, as a rollback does. |
+| `DeployTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain` | The same, expected to fail | Both fixes of [G481](bugs/G481-tag-set-again-during-a-start.md) are undone. |
+| `DeployTest.unlessADeployOfJustThatHasFailed` and `DefinitionModelTest.aTagThatIsSetAgainDuringAStartLosesNoBuild` | `DeployTest.aSetOfOnlyTheImageDuringAStart…`, for the fallback and the rollback | They tested the version that G481's second fix made for a repeat. |
 | `testing/open-bugs/G552-restart-cuts-an-acknowledged-upload.py`, expected to fail | `ChunkedUploadTest.andForOneThatWasAcknowledgedThoughItsSenderHasLeft` | [G552](bugs/G552-restart-cuts-an-acknowledged-upload.md) is fixed. |
 | `ContainmentTest.aLoopThatIsLateMakesOneConnectionAtATime` sent two requests together | It forwards them in one pass, and asserts the same | It [raced](flaky-tests-0.6.1.md#a-late-loop-that-was-not-late). |

@@ -1,4 +1,4 @@
-# G481: a tag that was set again during a start was dropped
+# G481: a tag that was set again during a start was dropped (open)
 
 **Found by** an independent test of clients, by reading.
 
@@ -8,12 +8,18 @@
 
 **Tried, and undone.** In 848dab82 such a set made a version, which the box left unpinned as it restored the rollback's target. That [forgot the build that served](G551-repeated-set-defeats-the-fallback.md), even with no push between, and a failed deploy then left the app dark.
 
-**Fix.** Such a set makes a version, and its first run looks the tag up. Until then `earlier` keeps the build that served, and `Versions.rollbackTarget` gives the one before, from `displaced`.
-If a deploy of exactly that version's keys does not become ready, the version is pinned to the build that served. Or an app that slept through that deploy would wake on the broken build.
+**Tried again, and undone.** In c870282d such a set made an unpinned version too, but `earlier` kept the build that served, and the rollback's target came from `displaced`. A failed deploy of exactly that version's keys pinned it to the build that served.
+That passed G551's script. An independent test of the fix, with a real registry and runc, then found:
 
-The build that served is the one in the field that 0.6.0 knows. If such a node drops `displaced`, a rollback only undoes the repeat. The other way round, it would bring G551 back.
+- G551 was back unless the repeat was exact: after `create` and then `set image`, after a set with fewer keys, and after nine equal sets. A failed deploy left the app at 503, and a rollback was confirmed twice but stayed on the build that it was to leave. 5 of the 7 cases of `set-during-a-start-defeats-the-fallback` failed, and none without the fix.
+- So it was after an exact repeat, if another set followed or the deploy had one more key (`after-an-exact-repeat`).
+- With a 0.6.0 box even an exact repeat spoiled the rollback, since that box cannot tell that the new version is a repeat.
+- A failed deploy with keys dropped the confirmed set, though the manual says that it takes nothing back.
 
-**Cost.** A repeat during a start now acts as one just after it always did: the next run gets whatever the tag names by then, even a broken build that a deploy with other keys has failed on.
+Every such set made a version, but the safeguard needed equal requests that were still in the log of eight, and any later set cleared it. G481 is the lesser bug: it needs a push within one start, and leaves a build that serves.
 
-**Test.** `DefinitionModelTest.aTagThatIsSetAgainDuringAStartLosesNoBuild`, `DeployTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain` and `unlessADeployOfJustThatHasFailed`.
-The script passes with a secret and without, as do its cases of G551: the app awake, asleep, restarted afterwards, and rolled back twice.
+After the undoing both scripts pass, but for the case of the dropped set, which is G481 itself. By reading, the tester expects that a set of the tag just after the start still leaves a sleeping app to wake on a broken push. That was not run.
+
+**Left to try.** Have the box look the tag up as such a set arrives, and make a version only if it has moved.
+
+**Test.** `DeployTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain` and `soIsOneThatComesWithASecret`, expected to fail.

@@ -7,7 +7,8 @@
 **Cause.** The repeat stayed unpinned, and `Versions.repeated` dropped the version that had served, with its digest. So the next start looked the tag up.
 
 **Fix.** 848dab82 is undone, in a6052980. Keeping that version in `earlier` was not built: a rollback would then go to the build that it is to leave.
+G481's second fix, c870282d, brought this bug back for a repeat that was not exact, and is undone too.
 
-**Cost.** G481 was open again, until its second fix kept both builds.
+**Cost.** G481 is open again. It needs a push within one start, and leaves a build that serves.
 
-**Test.** `DeployTest.aSetThatIsRepeatedDuringAStartLeavesThatBuildToFallBackOn`. The script is `repeated-set-defeats-a-failed-deploys-fallback`.
+**Test.** `DeployTest.aSetThatIsRepeatedDuringAStartLeavesThatBuildToFallBackOn` and the two `aSetOfOnlyTheImageDuringAStart…`. The scripts are `repeated-set-defeats-a-failed-deploys-fallback` and `set-during-a-start-defeats-the-fallback`.

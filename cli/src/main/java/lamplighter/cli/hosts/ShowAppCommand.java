@@ -47,9 +47,8 @@ final class ShowAppCommand extends AppCommand {
         if (current.digest() != null) {
             table.row("Image digest", current.digest());
         }
-        Definition target = versions.rollbackTarget();
-        if (target != null) {
-            table.row("Rolls back to", "version " + target.version());
+        if (versions.earlier() != null) {
+            table.row("Rolls back to", "version " + versions.earlier().version());
         }
         if (versions.deploying() != null) {
             table.row(

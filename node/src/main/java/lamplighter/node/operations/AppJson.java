@@ -136,9 +136,7 @@ public final class AppJson {
                 .put("served", versions.status() == Versions.Status.SERVED)
                 .put(
                         "rollback_version",
-                        versions.rollbackTarget() == null
-                                ? null
-                                : versions.rollbackTarget().version())
+                        versions.earlier() == null ? null : versions.earlier().version())
                 .put(
                         "deploying_version",
                         versions.deploying() == null

@@ -162,13 +162,7 @@ final class DefinitionChange {
         boolean needsItsPlace = deploys()
                 || (kind == Kind.SET
                         && !next.constraint().equals(versions.current().constraint()));
-        // A run that is starting may have looked the tag up already.
-        boolean asksAgain = keys.containsKey("image") && versions.status() == Versions.Status.UNTRIED;
-        if (kind == Kind.SET
-                && versions.mayRun()
-                && versions.takeBack().isEmpty()
-                && next.runsAs(versions.current())
-                && !asksAgain) {
+        if (kind == Kind.SET && versions.mayRun() && versions.takeBack().isEmpty() && next.runsAs(versions.current())) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
             return after(() -> state.isDefined() ? registry.markDefined(app) : storeEmptyRecord(read));
@@ -228,7 +222,7 @@ final class DefinitionChange {
         }
         long version = versions.latest() + 1;
         if (kind == Kind.ROLLBACK) {
-            Definition target = versions.rollbackTarget();
+            Definition target = versions.earlier();
             if (target == null) {
                 throw OperatorException.conflict("no earlier version of app %s has served".formatted(app));
             }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * and never inferred from equal keys. Only a verdict that names no fault, as those of 0.6.0 do, is read as its box read it.
  *
  * @param current the newest, which is what runs {@linkplain #next next} unless a run is {@code returning}
- * @param earlier the last version before that one to have served
+ * @param earlier the last version before that one to have served, to which a rollback returns
  * @param deploying the version that is being tried, for exactly as long as its order waits in the binding
  * @param log how the last few changes ended, oldest first, and the {@link #takeBack} however old it is
  * @param imageSince the versions from this one to the current one have one image, which the first of them to serve pins
@@ -118,18 +118,12 @@ public record Versions(
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
             boolean tookBack) {}
 
-    /**
-     * @param duringItsStart whether the possible repeat came before the image was pinned
-     * @param sameSecrets whether a box has found that it changed no secret
-     */
+    /** @param duringItsStart whether the possible repeat came before the image was pinned, and so asked for no newer one */
     public record Displaced(
             @Nullable Definition earlier,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            boolean duringItsStart,
-
-            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            boolean sameSecrets) {}
+            boolean duringItsStart) {}
 
     private static Versions blank(Status status) {
         return new Versions(status, Definition.NONE, null, null, List.of(), null, null, null, null, List.of());
@@ -152,10 +146,6 @@ public record Versions(
     /** The last version to have served, if any has. */
     public @Nullable Definition lastServed() {
         return status == Status.SERVED ? current : earlier;
-    }
-
-    public @Nullable Definition rollbackTarget() {
-        return onlyAsksAgain() ? requireNonNull(displaced).earlier() : earlier;
     }
 
     /** The highest version whose change has ended. */
@@ -201,12 +191,7 @@ public record Versions(
         if (deploying == null) {
             return this;
         } else if (ending == Ending.APPLIED) {
-            return (goesPastTheEarlier(deploying) ? onTheEarlierBuild() : this).applied(deploying, Status.SERVED);
-        } else if (fault == Fault.VERSION
-                && onlyAsksAgain()
-                && deploying.definition().keys().equals(current.keys())) {
-            // This was the very run that the repeat asked for, so the next must not look the tag up.
-            return onTheEarlierBuild().endDeploy(ending, cause, fault);
+            return applied(deploying, Status.SERVED);
         } else if (ending != Ending.FAILED || !blamesWhatWasSet(deploying, fault)) {
             return with(null, logging(deploying, ending, cause, false));
         }
@@ -215,14 +200,6 @@ public record Versions(
         List<Outcome> logged = logging(deploying, ending, cause, true);
         return new Versions(
                 Status.SERVED, earlierAs(version), earlier, null, logged, version, null, null, changed, rolledBackFrom);
-    }
-
-    private boolean goesPastTheEarlier(Attempt next) {
-        Definition target = displaced == null ? null : displaced.earlier();
-        return next.rollsBack()
-                && status == Status.UNTRIED
-                && target != null
-                && next.definition().runsAs(target);
     }
 
     private boolean blamesWhatWasSet(Attempt failed, @Nullable Fault fault) {
@@ -260,8 +237,7 @@ public record Versions(
         boolean sharesImage = imageSince != null && run.version() >= imageSince;
         Definition pinned = sharesImage && current.digest() == null ? current.pinnedTo(run.digest()) : current;
         Status now = sharesImage && runAlike(pinned, run) ? Status.SERVED : Status.UNTRIED;
-        Displaced before =
-                pinned.mayRepeat(run) ? new Displaced(earlier, wereAskedAlikeFrom(run.version()), false) : null;
+        Displaced before = pinned.mayRepeat(run) ? new Displaced(earlier, wereAskedAlikeFrom(run.version())) : null;
         return new Versions(now, pinned, run, deploying, log, imageSince, null, before, changed, rolledBackFrom);
     }
 
@@ -296,31 +272,21 @@ public record Versions(
         if (current.version() != version || displaced == null || earlier == null) {
             return this;
         }
-        if (Objects.equals(current.digest(), earlier.digest())) {
-            return onTheEarlierBuild();
-        }
-        var alike = new Displaced(displaced.earlier(), true, true);
-        return displaced.duringItsStart() && status == Status.UNTRIED && !onlyAsksAgain()
+        Definition pinned =
+                displaced.duringItsStart() && current.digest() == null ? current.pinnedTo(earlier.digest()) : current;
+        return Objects.equals(pinned.digest(), earlier.digest())
                 ? new Versions(
-                        status, current, earlier, deploying, log, imageSince, returning, alike, changed, rolledBackFrom)
+                        Status.SERVED,
+                        pinned,
+                        displaced.earlier(),
+                        deploying,
+                        log,
+                        imageSince,
+                        null,
+                        null,
+                        changed,
+                        rolledBackFrom)
                 : this;
-    }
-
-    /** Whether the current version repeated the earlier one as that started. Only its first run shows if the tag had moved. */
-    private boolean onlyAsksAgain() {
-        return status == Status.UNTRIED
-                && displaced != null
-                && displaced.duringItsStart()
-                && (displaced.sameSecrets()
-                        || current.keys().equals(requireNonNull(earlier).keys()));
-    }
-
-    /** The current version is the earlier one over again. */
-    private Versions onTheEarlierBuild() {
-        Definition pinned = current.pinnedTo(requireNonNull(earlier).digest());
-        Definition target = requireNonNull(displaced).earlier();
-        return new Versions(
-                Status.SERVED, pinned, target, deploying, log, imageSince, null, null, changed, rolledBackFrom);
     }
 
     /** A rollback keeps its target, so that a repeat of it does not return to the version that it left. */
@@ -328,10 +294,8 @@ public record Versions(
         Definition definition = next.definition();
         boolean isTarget = status == Status.SERVED && !next.rollsBack() && !current.runsAs(definition);
         Displaced before = isTarget
-                ? new Displaced(earlier, false, false)
-                : status == Status.UNTRIED && displaced != null
-                        ? new Displaced(displaced.earlier(), false, false)
-                        : null;
+                ? new Displaced(earlier, false)
+                : status == Status.UNTRIED && displaced != null ? new Displaced(displaced.earlier(), false) : null;
         Definition target = isTarget ? current : earlier;
         return new Versions(
                 newStatus,

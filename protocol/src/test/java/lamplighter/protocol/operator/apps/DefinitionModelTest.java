@@ -76,7 +76,7 @@ class DefinitionModelTest extends DefinedFleet {
 
             Versions stored = stored();
             assertThat(comparable(onBox(SHOP))).as("after %s", history).isEqualTo(current);
-            assertThat(stored.rollbackTarget() == null ? null : comparable(stored.rollbackTarget()))
+            assertThat(stored.earlier() == null ? null : comparable(stored.earlier()))
                     .as("the rollback's target after %s", history)
                     .isEqualTo(earlier);
         }
@@ -94,7 +94,7 @@ class DefinitionModelTest extends DefinedFleet {
         for (int step = 0; step < 80; step++) {
             String before = build;
             Action action = Action.values()[random.nextInt(Action.values().length)];
-            Definition target = stored().rollbackTarget();
+            Definition target = stored().earlier();
             if (action == Action.DEPLOY && stored().takeBack().isPresent()) {
                 continue; // It would only report that failure again.
             } else if (action == Action.DEPLOY_IMAGE
@@ -128,62 +128,6 @@ class DefinitionModelTest extends DefinedFleet {
             pushed.add(cluster.tagged);
 
             assertThat(onBox(SHOP).digest()).as("after %s", history).isEqualTo(build);
-        }
-    }
-
-    /** The last set decides the build. Neither the build that served nor the one before it is forgotten meanwhile. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void aTagThatIsSetAgainDuringAStartLosesNoBuild(int seed) {
-        var random = new Random(seed);
-        cluster.tagged = "first";
-        deploy("image=oci:/shop");
-        for (int step = 0; step < 12; step++) {
-            String before = onBox(SHOP).digest();
-            String started = "build " + step;
-            String pair = List.of("env.B=1", "secret.A=1", "secret.A=").get(random.nextInt(3));
-            Definition starting = set("image=oci:/shop", pair).pinnedTo(started);
-            boolean isPushed = random.nextBoolean();
-            String build = isPushed ? "push " + step : started;
-            cluster.tagged = build;
-            for (int times = 1 + random.nextInt(2); times > 0; times--) {
-                set("image=oci:/shop", pair);
-            }
-            becomeReady(starting);
-            String target = isPushed ? started : before;
-            int next = random.nextInt(5);
-            history.add("%s, %s, then %d".formatted(pair, build, next));
-            switch (next) {
-                case 0 -> deploy();
-                case 1 -> {
-                    world.await(definitions.rollback(SHOP, LIMIT));
-                    world.await(definitions.rollback(SHOP, LIMIT));
-                    assertThat(stored().rolledBackFrom()).contains(started);
-                    build = before;
-                    target = before;
-                }
-                case 2 -> {
-                    cluster.tagged = "broken";
-                    assertThatThrownBy(this::deploy).hasMessageContaining("it exited");
-                    build = started;
-                    target = before;
-                }
-                case 3 -> {
-                    cluster.serving(SHOP).makesWay(starting);
-                    assertThatThrownBy(() -> deploy("command=broken")).hasMessageContaining("it exited");
-                    assertThat(onBox(SHOP)).as("after %s", history).isEqualTo(starting);
-                    world.await(AppRestart.run(cluster.context, SHOP, LIMIT));
-                }
-                default -> {}
-            }
-            Definition run = onBox(SHOP);
-            becomeReady(run.digest() == null ? run.pinnedTo(cluster.tagged) : run);
-
-            assertThat(onBox(SHOP).digest()).as("after %s", history).isEqualTo(build);
-            assertThat(stored().rollbackTarget())
-                    .as("the rollback's target after %s", history)
-                    .extracting(Definition::digest)
-                    .isEqualTo(target);
         }
     }
 

@@ -152,48 +152,46 @@ class DeployTest extends DefinedFleet {
         cluster.serving(SHOP).served((duringItsStart ? starting : repeat).pinnedTo("digest"));
         world.runFor(Duration.ofSeconds(1));
 
-        assertThat(stored().rollbackTarget()).isEqualTo(good);
+        assertThat(stored().earlier()).isEqualTo(good);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
-    void aTagThatIsSetAgainDuringAStartIsLookedUpAgain(String pair) {
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G481-tag-set-again-during-a-start.md", withExceptions = AssertionError.class)
+    void aTagThatIsSetAgainDuringAStartIsLookedUpAgain() {
+        assertLookedUpAgain("env.A=1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G481-tag-set-again-during-a-start.md", withExceptions = AssertionError.class)
+    void soIsOneThatComesWithASecret() {
+        assertLookedUpAgain("secret.KEY=1");
+    }
+
+    private void assertLookedUpAgain(String pair) {
         Definition good = deploy("command=v1");
-        setAgainDuringAStart(pair);
-
-        assertThat(onBox(SHOP).digest()).isNull();
-        assertThat(stored().rollbackTarget()).isEqualTo(good);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
-    void unlessADeployOfJustThatHasFailed(String pair) {
-        Definition good = deploy("command=v1");
-        setAgainDuringAStart(pair);
-        cluster.tagged = "broken";
-
-        assertThatThrownBy(() -> deploy("image=oci:/shop")).hasMessageContaining("version 3 stays");
-
-        assertThat(onBox(SHOP).digest()).isEqualTo("sound");
-        assertThat(stored().rollbackTarget()).isEqualTo(good);
-    }
-
-    private void setAgainDuringAStart(String pair) {
         Definition starting = set("image=oci:/shop", pair);
         set("image=oci:/shop", pair);
-        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
+
+        cluster.serving(SHOP).served(starting.pinnedTo("the older push"));
         world.runFor(Duration.ofSeconds(1));
+
+        assertThat(onBox(SHOP).digest()).isNull();
+        assertThat(stored().earlier()).isEqualTo(good);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
     void aSetThatIsRepeatedDuringAStartLeavesThatBuildToFallBackOn(String pair) {
         deploy("command=v1");
-        setAgainDuringAStart(pair);
+        Definition starting = set("image=oci:/shop", pair);
+        set("image=oci:/shop", pair);
+        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
+        world.runFor(Duration.ofSeconds(1));
 
         assertThatThrownBy(() -> deploy("image=oci:/shop", "command=broken")).hasMessageContaining("it exited");
 
         assertThat(stored().lastServed()).extracting(Definition::digest).isEqualTo("sound");
+        assertThat(onBox(SHOP).digest()).isEqualTo("sound");
     }
 
     @Test
@@ -209,6 +207,34 @@ class DeployTest extends DefinedFleet {
         world.await(definitions.rollback(SHOP, LIMIT));
 
         assertThat(onBox(SHOP).keys()).isEqualTo(keys("command=v1"));
+    }
+
+    @Test
+    void aSetOfOnlyTheImageDuringAStartLeavesThatBuildToFallBackOn() {
+        deploy("command=v1");
+        setOnlyTheImageDuringAStart();
+        cluster.tagged = "broken";
+
+        assertThatThrownBy(() -> deploy("image=oci:/shop")).hasMessageContaining("it exited");
+
+        assertThat(onBox(SHOP).digest()).isEqualTo("sound");
+    }
+
+    @Test
+    void aSetOfOnlyTheImageDuringAStartLeavesTheRollbacksTarget() {
+        deploy("command=v1");
+        setOnlyTheImageDuringAStart();
+
+        world.await(definitions.rollback(SHOP, LIMIT));
+
+        assertThat(onBox(SHOP).keys()).isEqualTo(keys("command=v1"));
+    }
+
+    private void setOnlyTheImageDuringAStart() {
+        Definition starting = set("image=oci:/shop", "env.A=1");
+        set("image=oci:/shop");
+        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
+        world.runFor(Duration.ofSeconds(1));
     }
 
     @Test
