@@ -12,7 +12,7 @@ A seed belongs to its commit. A count with `+` is the last one printed before th
 | 1588290f | small | 9350001 | 300 | none |
 | With G299's fix | small | 9400000 | 4,000 | none |
 | 98a36e35 | reference | 94000000 | 6+ | none |
-| 55576fdb | small | 9500000 | 5,000 | [9503134](leads-0.6.1.md) |
+| 55576fdb | small | 9500000 | 5,000 | [9503134](bugs/G615-old-address-halts-a-recovered-fleet.md) |
 | 55576fdb | reference | 95000000 | 12+ | none |
 
 The first three are few, and say little: the last campaigns [for 0.6.0](campaigns-0.6.0.md#before-the-release) had one failure in 2,000 to 3,500 small seeds.
@@ -23,6 +23,11 @@ The large campaign was stopped to free its memory for a replay. Three such seeds
 | 8263166 at 381a34ec | `StartsKillNothing` | [G160](bugs/G160-reserved-memory-is-not-kept-free.md) | Fixed in 22f08caf |
 | 91000002 | `Recovers` | [G200](bugs/G200-two-recoveries-outlast-the-last-check.md) | Open |
 | 92000012 | `Recovers` | Dark after a `recover`, like G200. It was not replayed. | Open |
+| 9503134 | `DeathKnownIn45` | [G615](bugs/G615-old-address-halts-a-recovered-fleet.md): the roster was there, and an edge halted a sound fleet. | Open |
+| 96000042 at ad304d0d | `Recovers` | G200, with `restore`. The faults ended at 408 s, one run ended at 499 s, and the next was 37 s old at the check. | Open |
+| 96000040 at ad304d0d | `Recovers` | Not G200. Its one `restore` ended at 252 s, and every slot was claimed by 291 s. The check ran from 316 to 346 s, and 128 hostnames stayed dark. The one named got `BUCKET_AWAY`, and its app never started. | Open; cause unknown |
+| 96000046 at ad304d0d | `Recovers` | Like G200, with one `restore` of 130 s. It ended at 304 s, 87 s after the faults, and claims went on until a second before the check failed, at 346 s. | Open |
+| 9610430 at 3b19d6f6 | `StartsKillNothing` | An app was told to give way at 190 s, and was still there over 11 s later. Meanwhile the box started apps of 194 and 240 MiB. | Open; cause unknown |
 | 6200360 | | Unknown | It failed once on an earlier commit, and could not be reproduced. |
 
 ## 20,000 small seeds

@@ -25,7 +25,6 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | By reading: a box's limit for its handover counts one stop timeout, though a stop can take several. | `Agent.drain` |
 | By reading: a guard that ends with its filter shut misses a socket behind a closed window if its run was gone before. That session lasts until the next guard, or the database's keepalive. | `StrandedSockets.close`, G510 |
 | A third of 3,000 boxes in the worst brown-out missed the 60 s in one draw. No seed is known that does so now. | [K20](bugs/K20-third-of-3000-boxes.md) |
-| Seed 9503134 of 55576fdb misses the 45 s. The whole fleet had halted over a missing roster 4 s after that box's last beat, and 33 s later some boxes were still writing `rosters/testimony`. | Not traced further |
 | A container's TCP reset reaches its peer as an orderly close, and its keepalives probably end at slirp4netns. | `Uplink` |
 | A library app gives 502 at 220 headers, though the edge allows 256. | The JDK's server |
 | nginx's recipe drops trailers. | `deploy/tls/nginx.conf` |

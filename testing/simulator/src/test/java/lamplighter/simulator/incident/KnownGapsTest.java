@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -496,6 +497,38 @@ class KnownGapsTest extends Incident {
 
         assertThat(slotsServed()).isEqualTo(819);
         demand(count(Load.THROTTLED) == throttled, "the bucket refuses nothing, and so no app's commit");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G615-old-address-halts-a-recovered-fleet.md", withExceptions = Gap.class)
+    void anEdgeWithTheOldAddressHaltsNoFleetThatWasRecoveredAfterAMove() {
+        for (seed = 1; seed <= 12; seed++) { // The edge's first reads race, so there are several draws.
+            restartAnEdgeAfterAMoveAndARecovery();
+        }
+    }
+
+    private void restartAnEdgeAfterAMoveAndARecovery() {
+        build(FleetSpec.of(3, 1, 6, 2, RIDING.withRide(seconds(35)), Set.of()));
+        fleet.allowMoves();
+        fleet.giveEdgesDisks();
+        fleet.open();
+        runFor(20);
+        fleet.store().whereabouts().add("s3://second", Set.of());
+        complete(fleet.operator().moveCluster(fleet.store().whereabouts().address(), "s3://second"));
+        fleet.store().table().restore(Map.of());
+        runFor(10);
+        fleet.operator().noteNoneCutOff();
+        fleet.operator().recover(_ -> {});
+        assertThat(within(300, () -> !fleet.operator().isRecovering())).isTrue();
+        runFor(60);
+        assertThat(history.roster().members()).hasSize(3);
+        long deaths = count(Event.DIED);
+
+        edge().kill();
+        edge().uplink().cut(seconds(28));
+        edge().start();
+
+        demand(!within(60, () -> count(Event.DIED) > deaths), "a sound bucket halts no box");
     }
 
     /** A campaign gives a fleet 130 s from its last fault, which may be damage that calls for a second recovery. */
