@@ -22,11 +22,12 @@ this is computed, and not measured. A page that lasts until a check is read back
 **Damage that keeps the tag.** The last check, before a handover or an upgrade, goes on to read the pages that the listing vouched for, until 10 s have passed. That costs a read for each page, and delays a handover by up to as long.
 A slot that goes with no such check [keeps its copies](G431-copies-end-with-the-incarnation.md).
 
-**What is left.** A backup names apps as lost while their owner puts its checks off because the bucket is strained. It only reads, so it cannot ask for more. `recover` mends that.
+**What is left.** The steady round does not see such damage in a slot of over four pages, so a backup names those apps as lost. It does so too while the owner puts its checks off because the bucket is strained.
+A backup only reads, so it cannot ask for more, and the table says why no round reads everything. `recover` mends both.
 A drain misses what it cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
 
 **Reading every page in turn.** A backup's reads leave no trace, and no listing shows this damage. So an owner sees the same with and without it, and can only find it by reading all its pages, all the time.
-So it reads three more pages in each round, and a backup that meets damage waits until all have had their turn. In one slot whose every page had rotted, on virtual time:
+The commit "Try reading every page of state in turn" does that, with three pages in each round, and has a backup wait until all have had their turn. In one slot whose every page had rotted, on virtual time:
 
 | apps | pages | lost in the backup | the backup took |
 |---|---|---|---|
@@ -36,7 +37,9 @@ So it reads three more pages in each round, and a backup that meets damage waits
 
 A first version counted the pages that the backup could reach. A rotten inner page hides the rest, so it lost 198 of 200 apps. The count must come from a listing.
 
-It was taken out for its cost (83790870), and put back, since a backup that lacks data is worse. A large slot's round goes from one request to four, as a small slot's has. A backup waits as long for a page that nobody has:
+It works, and was taken out for its cost. A large slot's round goes from one request to four, for ever, which was not run against the large incidents. A backup waits as long for a page that nobody has:
 by computation, an hour and a half with a million apps.
+It was put back in 7186cbd5, and undone again after an independent test. In a slot that is written to, new pages sort after the cursor, so the old ones never had their turn.
+And replaced pages counted towards a backup's wait, which grew to 3,365 s for a slot of 66 KB. Left to try: read the page that was read longest ago, and count only live ones.
 
-**Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `andABackupHasItToo`. `aHandoverMendsASlotThatItCannotReadInTime` is expected to fail. The script is `upgrade-in-place-drops-the-only-copy`.
+**Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `andABackupHasItToo`, which is expected to fail. The script is `upgrade-in-place-drops-the-only-copy`.

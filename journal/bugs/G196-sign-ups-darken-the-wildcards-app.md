@@ -14,8 +14,6 @@ So before it answers a fence the owner reads the catalog, and notes every name t
 
 **Cost.** One read of the catalog for each fence of an app that had a route from before its fence in the last minute, and up to 1,024 names in memory for it.
 
-Since [G610](G610-missed-sign-up-darkens-an-app.md), every fence is noted.
-
 A lookup passes no gate, and has [its own fix](G341-lookup-chases-new-fences.md).
 
 **Test.** `FencedNamesTest`.

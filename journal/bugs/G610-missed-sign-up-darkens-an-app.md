@@ -1,4 +1,4 @@
-# G610: a missed sign-up darkens an app for the ride
+# G610: a missed sign-up darkens an app for the ride (open)
 
 **Found by** an independent test of the core: `missed-sign-up-darkens-an-app-for-the-ride`. 0.6.0 has it too.
 
@@ -8,13 +8,10 @@ for that app's own, unchanged hostname, and stayed ready (W5).
 **Cause.** [G196](G196-sign-ups-darken-the-wildcards-app.md)'s fix noted a fence's names only if an older route had been refused in the minute before. So the first fence always held for the whole app,
 which does no harm only while the edge can catch up.
 
-**Fix.** An owner notes every fence. Notes start from the fence that has been carried out, and an order that still waits bars its own names. A fence with too many names to list is noted from the catalog.
-Any other fencing order, or a catalog that is damaged, stores its version as the base, so that no later note can admit routes from before it.
-`hostnames.pml` is unchanged: it already had every owner refuse as little as this.
+**Tried, and undone.** In 8b6e3891 an owner noted every fence, and the edge served 53 of 53. But each fence then parsed the whole slot's rows, on the agent's thread.
+An independent test removed 20 names a second from an app with 100,000. The box's lease lapsed twice, and a bystander failed 369 of 423 requests. That takes only plain use, and so is worse.
+A box whose catalog reads hung also answered no fence.
 
-**Cost.** Each fence waits for one read of the slot's part of the catalog, which fences that come together share. Notes are kept only for apps with an order or a fence of their own in the binding,
-usually at most 16 for a slot, with up to 1,024 names each.
+**Left to try.** The same, with the app's row looked up by its key, and a deadline on the read. [G611](G611-edge-behind-a-whole-fence.md) would remain.
 
-**What stays open** is in [G611](G611-edge-behind-a-whole-fence.md).
-
-**Test.** `FencedNamesTest`, whose set-up no longer has an older route refused first. Six of its tests fail without the fix.
+**Test.** `FencedNamesTest.soItStaysHoweverLongTheEdgeIsBehind`, expected to fail.

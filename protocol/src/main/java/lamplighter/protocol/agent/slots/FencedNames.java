@@ -1,19 +1,21 @@
 package lamplighter.protocol.agent.slots;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.Hostname;
-import lamplighter.protocol.state.catalog.Range;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,11 @@ final class FencedNames {
     /** For each app. Beyond this the oldest go, and routes from before them are refused. */
     private static final int MOST_NAMES = 1024;
 
+    /** A note costs a read of the catalog, so an app has them only for this long after a route from before its fence. */
+    private static final Duration WANTED_FOR = Duration.ofMinutes(1);
+
+    private record Want(AppRef app, LocalTick at) {}
+
     /** @param names each that was fenced above the base, with its latest fence */
     private record Known(long base, Map<String, Long> names) {
         boolean spares(Route route) {
@@ -37,8 +44,13 @@ final class FencedNames {
         }
     }
 
-    /** Only of apps that have an order or a fence of their own in the binding, which are few. */
+    private final Context context;
+    private final Map<AppId, Want> wants = new ConcurrentHashMap<>();
     private final Map<AppId, Known> known = new ConcurrentHashMap<>();
+
+    FencedNames(Context context) {
+        this.context = context;
+    }
 
     /** Any thread may ask. A wake with no visitor has no hostname, and obeys the whole fence. */
     boolean admit(Route route, Binding binding) {
@@ -49,7 +61,11 @@ final class FencedNames {
                 || route.catalog() < binding.fences().all()) {
             return false;
         }
-        return knownOf(app, binding).spares(route) && binding.orders().stream().noneMatch(order -> bars(order, route));
+        wants.put(app, new Want(route.app(), context.now()));
+        Known fenced = known.get(app);
+        return fenced != null
+                && fenced.spares(route)
+                && binding.orders().stream().noneMatch(order -> bars(order, route));
     }
 
     private static boolean bars(Order order, Route route) {
@@ -58,24 +74,24 @@ final class FencedNames {
                 && (!(order instanceof Order.Fence fence) || fence.covers(route));
     }
 
-    private Known knownOf(AppId app, Binding binding) {
-        return known.getOrDefault(app, new Known(binding.fences().of(app), Map.of()));
+    boolean isWanted(AppId app) {
+        wants.values().removeIf(want -> context.elapsed(want.at(), WANTED_FOR));
+        known.keySet().retainAll(wants.keySet());
+        return wants.containsKey(app);
     }
 
     /** @param catalog has the slot's rows, and is at least as new as the fence; null if there is none such */
     void note(Order.Fence fence, @Nullable Catalog catalog, Binding binding) {
-        AppRow row = catalog == null
-                ? null
-                : AppRow.among(catalog.rowsIn(Range.ofSlot(binding.slot()))
-                        .filter(any -> any instanceof AppRow app
-                                && app.id().equals(fence.app())
-                                && app.slot() == binding.slot())
-                        .toList());
-        if (catalog == null || row == null || row.status() != AppRow.Status.LIVE) {
-            forget(fence, binding);
+        Want want = wants.get(fence.app());
+        AppRow row = want == null || catalog == null ? null : catalog.appIn(binding.slot(), want.app());
+        if (catalog == null
+                || row == null
+                || row.status() != AppRow.Status.LIVE
+                || fence.hostnames().isEmpty()) {
+            forget(fence.app());
             return;
         }
-        Known before = knownOf(fence.app(), binding);
+        Known before = known.getOrDefault(fence.app(), new Known(binding.fenceOf(fence.app()), Map.of()));
         var names = new HashMap<>(before.names());
         Stream.concat(fence.hostnames().stream(), catalog.leaving(binding.slot(), row.name()).stream())
                 .forEach(name -> names.merge(name, fence.version(), Math::max));
@@ -87,22 +103,10 @@ final class FencedNames {
                         .findFirst()
                         .orElse(0L));
         names.values().removeIf(version -> version <= base);
-        keep(fence.app(), new Known(base, names), binding);
+        known.put(fence.app(), new Known(base, names));
     }
 
-    /** All older routes are refused, whatever is noted while this order is still in the binding. */
-    void forget(Order.Fencing order, Binding binding) {
-        keep(order.app(), new Known(Math.max(order.version(), binding.fenceOf(order.app())), Map.of()), binding);
-    }
-
-    private void keep(AppId app, Known fenced, Binding binding) {
-        var current = new HashSet<>(binding.fences().apps().keySet());
-        for (Order order : binding.orders()) {
-            if (order instanceof Order.Fencing fencing) {
-                current.add(fencing.app());
-            }
-        }
-        known.keySet().retainAll(current);
-        known.put(app, fenced);
+    void forget(AppId app) {
+        known.remove(app);
     }
 }

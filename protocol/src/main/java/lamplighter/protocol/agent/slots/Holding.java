@@ -128,7 +128,7 @@ public final class Holding implements Tenure {
         mayWake = binding.awaits().isEmpty();
         members = new SlotMembers(ownership, this);
         commits = new CommitQueue(context, () -> ownership.roster().settings().rideOut());
-        fencedNames = new FencedNames();
+        fencedNames = new FencedNames(context);
         orders = new OrderRunner(ownership, this, fencedNames);
         definitions = new HeldDefinitions(ownership, this);
         inquest = new Inquest(ownership, this);

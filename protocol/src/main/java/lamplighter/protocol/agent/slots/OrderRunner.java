@@ -109,7 +109,7 @@ final class OrderRunner {
 
     private void begin(Order order, Runnable done) {
         if (order instanceof Order.Fencing fencing && !(order instanceof Order.Fence)) {
-            fencedNames.forget(fencing, holding.binding());
+            fencedNames.forget(fencing.app());
         }
         switch (order) {
             case Order.HandOver _, Order.Adopt _ -> {}
@@ -138,12 +138,19 @@ final class OrderRunner {
     }
 
     private void fence(Order.Fence fence, Runnable done) {
-        Futures.then(ownership.context().scheduler(), ownership.catalog().read(holding.slot()), read -> {
-            Catalog catalog = read.filter(found -> found.head().version() >= fence.version())
-                    .orElse(null);
+        Consumer<@Nullable Catalog> carryOut = catalog -> {
             fencedNames.note(fence, catalog, holding.binding());
             ifHeld(fence.app(), done, app -> endRequests(app, fence, catalog, done));
-        });
+        };
+        if (fencedNames.isWanted(fence.app()) || (holding.held(fence.app()) != null && !namesExactly(fence))) {
+            Futures.then(
+                    ownership.context().scheduler(),
+                    ownership.catalog().read(holding.slot()),
+                    read -> carryOut.accept(read.filter(found -> found.head().version() >= fence.version())
+                            .orElse(null)));
+        } else {
+            carryOut.accept(null);
+        }
     }
 
     /**

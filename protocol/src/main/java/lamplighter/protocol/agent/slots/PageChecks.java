@@ -9,10 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.bucket.ListResult;
@@ -23,7 +21,6 @@ import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.binding.StateTree;
 import lamplighter.protocol.state.budget.Priority;
-import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Roster;
 
 /**
@@ -52,32 +49,20 @@ final class PageChecks {
     /** The holding has pages. */
     void watch(Holding holding) {
         if (watched.add(holding)) {
-            checkLater(holding, "");
+            checkLater(holding);
         }
     }
 
-    /** Reads the next few of the pages that the listing vouched for. Completes with the key after which to go on. */
-    private CompletableFuture<String> readOn(Holding holding, Set<String> unread, String after) {
-        var keys = new TreeSet<>(unread);
-        List<String> next = Stream.concat(keys.tailSet(after, false).stream(), keys.headSet(after, true).stream())
-                .limit(Timings.PAGES_READ_IN_A_ROUND)
-                .toList();
-        return writeBack(next, holding::isOwned).thenApply(_ -> next.isEmpty() ? after : next.getLast());
-    }
-
-    private void checkLater(Holding holding, String after) {
+    private void checkLater(Holding holding) {
         Roster roster = ownership.roster();
         Duration round = roster.timings().pageRound(roster.slots());
         context.after(context.jitter(round), () -> {
             if (!holding.isOwned()) {
                 watched.remove(holding);
             } else if (context.bucketHealth().strained(context.now())) {
-                checkLater(holding, after);
+                checkLater(holding);
             } else {
-                Futures.then(
-                        context.scheduler(),
-                        check(holding).thenCompose(unread -> readOn(holding, unread, after)),
-                        last -> checkLater(holding, last));
+                Futures.then(context.scheduler(), check(holding), _ -> checkLater(holding));
             }
         });
     }

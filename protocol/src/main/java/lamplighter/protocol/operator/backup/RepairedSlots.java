@@ -13,8 +13,6 @@ import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.operator.Slots;
 import lamplighter.protocol.operator.recovery.SlotContents;
 import lamplighter.protocol.state.binding.Binding;
-import lamplighter.protocol.state.binding.StatePage;
-import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -34,35 +32,30 @@ final class RepairedSlots {
     CompletableFuture<SlotContents> read(int slot) {
         return binding(slot)
                 .thenCompose(binding -> SlotContents.current(session, binding))
-                .thenCompose(contents ->
-                        contents.isWhole() || contents.binding().owner() == null
+                .thenCompose(
+                        contents -> contents.isWhole() || contents.binding().owner() == null || !mayWait()
                                 ? completedFuture(contents)
-                                : Futures.list(session.context(), StatePage.prefix(slot))
-                                        .thenCompose(pages ->
-                                                mayWait(1 + pages.entries().size() / Timings.PAGES_READ_IN_A_ROUND)
-                                                        ? Futures.sleep(session.context(), BETWEEN_READS)
-                                                                .thenCompose(_ -> read(slot))
-                                                        : completedFuture(contents)));
+                                : Futures.sleep(session.context(), BETWEEN_READS)
+                                        .thenCompose(_ -> read(slot)));
     }
 
     CompletableFuture<Binding> binding(int slot) {
         return session.slots().find(slot).thenCompose(stored -> {
             if (stored.isPresent()) {
                 return completedFuture(stored.get().binding());
-            } else if (!mayWait(1)) {
+            } else if (!mayWait()) {
                 throw OperatorException.damage(Slots.damageTo(slot));
             }
             return Futures.sleep(session.context(), BETWEEN_READS).thenCompose(_ -> binding(slot));
         });
     }
 
-    private boolean mayWait(int rounds) {
+    private boolean mayWait() {
         LocalTick now = session.context().now();
         firstLoss = requireNonNullElse(firstLoss, now);
         Duration waited = now.since(firstLoss);
         Roster roster = session.rosters().roster();
-        Duration limit =
-                roster.timings().pageRound(roster.slots()).multipliedBy(rounds).plus(BETWEEN_READS);
+        Duration limit = roster.timings().pageRound(roster.slots()).plus(BETWEEN_READS);
         if (waited.compareTo(limit) >= 0) {
             return false;
         }

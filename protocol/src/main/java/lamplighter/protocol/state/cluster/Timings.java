@@ -154,9 +154,6 @@ public record Timings(Settings settings, int boxes) {
         return Spans.max(LONGEST_POLL, Spans.ofSeconds(20.0 * slots / spareRate()));
     }
 
-    /** With the listing, as many requests as a small slot's check. */
-    public static final int PAGES_READ_IN_A_ROUND = 3;
-
     /** An owner checks each slot's pages within this time, so a hundredth of the spare rate or a few go on that. */
     public Duration pageRound(int slots) {
         return Spans.max(LONGEST_POLL.multipliedBy(2), Spans.ofSeconds(100.0 * slots / spareRate()));

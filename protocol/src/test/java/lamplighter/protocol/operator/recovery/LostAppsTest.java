@@ -296,27 +296,16 @@ class LostAppsTest {
         handOverRottenPages(40);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {40, 200})
-    void andABackupHasItToo(int apps) {
-        TestCluster oneSlot = withRottenPages(apps);
-
-        var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
-
-        for (int minute = 0; minute < 15; minute++) {
-            oneSlot.world.runFor(Duration.ofMinutes(1));
-        }
-
-        assertThat(backup).isDone();
-        assertThat(backup.join().lostApps()).isEmpty();
-    }
-
     @Test
     @ExpectedToFail(
             value = "journal/bugs/G109-only-copy-of-a-page-is-dropped.md",
             withExceptions = AssertionError.class)
-    void aHandoverMendsASlotThatItCannotReadInTime() {
-        handOverRottenPages(6000);
+    void andABackupHasItToo() {
+        TestCluster oneSlot = withRottenPages(40);
+
+        var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
+
+        assertThat(oneSlot.world.await(backup).lostApps()).isEmpty();
     }
 
     @ParameterizedTest
