@@ -200,6 +200,26 @@ public final class TestCluster {
 
     /** Does not wait for it to join. A name that begins with {@code eu-} puts it in that pool. */
     public void launchBox(String release, String name) {
+        newBox(release, name).start();
+    }
+
+    /** As SIGUSR2 does. */
+    public void upgradeInPlace(String name) {
+        Box last = box(name);
+        Box next = newBox("test", name);
+        var standing = new CompletableFuture<Void>();
+        next.standBy(() -> standing.complete(null));
+        world.await(standing);
+        while (last.settle() != null) {
+            world.runFor(Duration.ofMillis(20));
+        }
+        var saved = last.save();
+        assertThat(next.canRestore(saved)).isTrue();
+        last.retire();
+        next.restore(saved);
+    }
+
+    private Box newBox(String release, String name) {
         TestWorld.Machine machine = world.machine(name);
         Context own = view.apply(machine.context());
         var box = new Box(
@@ -208,7 +228,7 @@ public final class TestCluster {
                 new Surroundings(new NoApps(name), Memory.NONE, new CacheInMemory(), Mover.in(own), Signer.NONE));
         machines.put(name, machine);
         boxes.put(name, box);
-        box.start();
+        return box;
     }
 
     public void powerOff(String box) {

@@ -18,6 +18,7 @@ import lamplighter.protocol.state.binding.StatePage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No edge runs in these. */
 class UnaskedWakesTest extends DefinedFleet {
@@ -153,6 +154,25 @@ class UnaskedWakesTest extends DefinedFleet {
         cluster.serving(SHOP).cannotStart(version, Duration.ofSeconds(60), "it did not listen", false);
 
         assertThat(assertWokenOnce().box()).isNotEqualTo(first);
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G632-upgrade-repeats-a-finished-job.md", withExceptions = Gap.class)
+    void anUpgradeInPlaceRepeatsNoWake() {
+        set("schedule=*/5 * * * *");
+        world.runUntil(() -> !cluster.woken.isEmpty());
+        TestCluster.Wake first = assertWokenOnce();
+
+        cluster.upgradeInPlace(first.box());
+        world.runFor(Duration.ofSeconds(30));
+
+        if (cluster.woken.contains(first)) {
+            throw new Gap();
+        }
     }
 
     @Test

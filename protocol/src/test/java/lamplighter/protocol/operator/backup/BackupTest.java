@@ -38,10 +38,12 @@ import lamplighter.protocol.state.binding.Suspicion;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.HostRow;
+import lamplighter.protocol.state.roster.RosterHead;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
     private static final String SHOP = "app0.example";
@@ -91,6 +93,28 @@ class BackupTest {
         assertThat(world.await(Restore.run(cluster.context, archive, RiderPolicy.NONE_CUT_OFF, Progress.NONE))
                         .keys())
                 .containsExactly("age1...retired");
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G631-halted-fleet-passes-the-key-check.md", withExceptions = Gap.class)
+    void norIfThoseBoxesAreHalted() {
+        var definitions = new AppDefinitions(cluster.context, cluster.changes, (_, _, _, _) -> "retired:AAAA");
+        world.await(definitions.set(SHOP, Map.of("secret.S", "pw")));
+        backUp();
+        world.erase(RosterHead.KEY);
+        world.runFor(Duration.ofSeconds(30));
+
+        var restore = Restore.run(cluster.context, archive, RiderPolicy.NONE_CUT_OFF, Progress.NONE);
+        world.runUntil(restore::isDone);
+
+        if (!restore.isCompletedExceptionally()) {
+            throw new Gap();
+        }
+        assertThat(restore.exceptionNow()).hasMessageContainingAll("age1...retired", SHOP);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Named.named;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -21,6 +22,11 @@ import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.apps.AppDefinitions;
 import lamplighter.protocol.operator.apps.Sealer;
+import lamplighter.protocol.operator.backup.ArchiveInMemory;
+import lamplighter.protocol.operator.backup.Backup;
+import lamplighter.protocol.operator.backup.Restore;
+import lamplighter.protocol.operator.recovery.RiderPolicy;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Named;
@@ -172,6 +178,29 @@ class LateFirstReadTest {
         world.runUntil(stalled::isDone);
 
         if (cluster.rows().stream().noneMatch(row -> row.isLive() && row.app().equals("bob"))) {
+            throw new Gap();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G630-command-given-while-a-restore-loads.md", withExceptions = Gap.class)
+    void evenIfItWasGivenWhileARestoreLoaded() {
+        var archive = new ArchiveInMemory(new TreeMap<>());
+        world.await(Backup.run(cluster.context, archive, Progress.NONE));
+        passOn(SHOP);
+        slow.hold("put " + Binding.key(0));
+        var restore = Restore.run(slow.context(), archive, RiderPolicy.USUAL, Progress.NONE);
+        world.runUntil(slow::holdsAny);
+        world.runFor(A_WHILE);
+        HostChanges given = new HostChanges(cluster.context).givenAt(cluster.context.now());
+        world.runFor(A_WHILE);
+        slow.release();
+        world.await(restore);
+        assertThat(cluster.rows()).anyMatch(row -> row.isLive() && row.app().equals("alice"));
+
+        world.runUntil(remove(given)::isDone);
+
+        if (cluster.rows().stream().noneMatch(row -> row.isLive() && row.app().equals("alice"))) {
             throw new Gap();
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
@@ -13,8 +14,12 @@ import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.Init;
+import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The other buckets are prefixes of the first. */
 class WhatAMoveLeavesAloneTest {
@@ -63,6 +68,37 @@ class WhatAMoveLeavesAloneTest {
 
         assertThatThrownBy(() -> move(stalled, SECOND, THIRD)).hasMessageContaining("since this command was given");
         assertThat(world.keys(THIRD)).isEmpty();
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G633-late-mover-asks-for-recover.md", withExceptions = Gap.class)
+    void aMoverThatStalledAtItsProposalDoesNotCallThatClusterDamaged() {
+        world.await(Init.run(context.on(open(SECOND)), 4, CatalogHead.USUAL_PAGE_SIZE));
+        var slow = new HeldCalls(world.context("slow"));
+        slow.hold("put " + SECOND + "/" + BucketMove.KEY);
+        var late = new ClusterMove(
+                        slow.context().on(new PrefixedBucket(slow, SECOND + "/")),
+                        address -> open(address.bucket()),
+                        new BucketAddress(THIRD, null),
+                        Progress.NONE)
+                .run();
+        world.runUntil(slow::holdsAny);
+        move(stalled(), SECOND, THIRD);
+        world.keys(SECOND).forEach(world::erase);
+        move(stalled(), THIRD, SECOND);
+        world.keys(THIRD).forEach(world::erase);
+
+        slow.release();
+        world.runUntil(late::isDone);
+
+        if (late.exceptionNow().toString().contains("lamplighter recover")) {
+            throw new Gap();
+        }
+        assertThat(late.exceptionNow()).hasMessageFindingMatch("held up for too long|since this command was given");
     }
 
     private Sender stalled() {
