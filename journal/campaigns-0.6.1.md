@@ -14,6 +14,8 @@ A seed belongs to its commit. A count with `+` is the last one printed before th
 | 98a36e35 | reference | 94000000 | 6+ | none |
 | 55576fdb | small | 9500000 | 5,000 | [9503134](bugs/G615-old-address-halts-a-recovered-fleet.md) |
 | 55576fdb | reference | 95000000 | 12+ | none |
+| ad304d0d | reference | 96000001 | 50+ of 100 | 96000040, 96000042, 96000046 |
+| d713c93c | small | 9700000 | 20,000 | [9](#20000-more) |
 
 The first three are few, and say little: the last campaigns [for 0.6.0](campaigns-0.6.0.md#before-the-release) had one failure in 2,000 to 3,500 small seeds.
 The large campaign was stopped to free its memory for a replay. Three such seeds at once spent minutes collecting garbage in a heap of 17 GB.
@@ -47,6 +49,18 @@ All are at 6c5d6877. "Replayed" means that the seed keeps every promise there wi
 | 9202649, 9212465 | `BlameHasCause` | [K70](bugs/K70-innocent-app-is-held-back.md) | Open |
 | 9209134, 9210114, 9211878 | `Recovers` | The simulated operator was at fault. | Fixed in 38e866f7 |
 | 9215130 | `Recovers` | It looks like those three. | Not traced |
+
+## 20,000 more
+
+All are at d713c93c, which has three changes to the protocol that were later undone. No checker was changed for these, and none has a test of its own.
+
+| seeds | checker | verdict |
+|---|---|---|
+| 9710473, 9716611 | `DefinitionsHold` | By the traces, the checker's error. The old run came back after two failed deploys in a row, as [G555](bugs/G555-move-after-a-failed-deploy-runs-what-was-set.md) intends. `ReturningRun` does not set `awaitsTrial` again for the second. |
+| 9717427, 9712147 | `DefinitionsHold` | Probably the checker's error: it loses track of an app that is deleted and imported again under its id. |
+| 9711030, 9712680, 9717243 | `BlameHasCause` | Not traced. Earlier such seeds were [K70](bugs/K70-innocent-app-is-held-back.md). |
+| 9706514 | `BystandersUndisturbed` | Not traced. An app was stopped beside two handovers of others. |
+| 9716152 | `ReboundIn60` | Not traced. A slot with no last owner was not claimed in 60 s. |
 
 ## What 0.6.0 left open
 

@@ -106,3 +106,34 @@ Later changes, among them a6052980 and e0b54e49, are not in these runs.
 The edge's median is 6% lower and the box's is 5% higher. Both are within 0.6.0's range.
 Against nginx in the same run, the edge is unchanged, but the box is 10% lower, and below 0.6.0's range in every run.
 nginx's own runs differ by up to a third, so these runs neither show nor rule out a cost of that size. The edge takes 9 MiB more, and the box 7.
+
+## The request path with uploads, at c67c5fef
+
+`CORES=4 bench/proxy/run 40000 WORKLOAD`, with the same short rounds and warm-ups, and nginx as the only peer. This time the three workloads ran at once, each on four cores of its own (`FIRST_CPU` and `PORT`).
+So compare the columns, and not this table with the last. That holds for memory too, which is PSS, and so falls when more processes share pages.
+Figures are requests for each second of CPU, each the median of a run's five rounds. No request failed in any round.
+
+| | 0.6.0 | new |
+|---|---|---|
+| An edge (`small`) | 16,636, 26,431, 25,101 | 24,509, 21,273, 23,229 |
+| nginx in its place | 17,174, 22,832, 21,027 | 22,391, 17,664, 21,972 |
+| The edge against nginx | 0.97, 1.16, 1.19 | 1.09, 1.20, 1.06 |
+| The edge's memory (MiB) | 211, 210, 200 | 213, 210, 207 |
+| A box (`box`) | 4,654, 6,327, 6,088 | 5,830, **4,521**, 6,210 |
+| nginx in its place | 16,815, 23,293, 24,162 | 21,219, 17,068, 24,682 |
+| The box against nginx | 0.277, 0.272, 0.252 | 0.275, 0.265, 0.252 |
+| The box's memory (MiB) | 139, 139, 139 | **144, 144, 144** |
+| An edge, with bodies of 1 MiB (`upload`) | 545, 752, 768 | 607, 573, 662 |
+| nginx in its place | 580, 758, 721 | 729, 656, 773 |
+| The edge against nginx | 0.94, 0.99, 1.07 | **0.83, 0.87, 0.86** |
+| Uploads a second through the edge | 356, 501, 480 | 606, 528, 618 |
+| The same through nginx | 389, 557, 539 | 672, 602, 711 |
+| The edge's share of its core (%) | 71, 70, 72 | 97, 92, 95 |
+| The edge's memory (MiB) | 203, 206, 206 | **219, 214, 221** |
+| The VM's wait for its host's cores (s) | 59, 0, 1 | 3, 16, 0 |
+
+For small requests, the edge's median is 7% lower and the box's 4% lower. Both are within 0.6.0's range, also against nginx. The box's loss of 10% against nginx did not come back: here it is 2%.
+nginx's own runs differ by up to 45%, so a small cost would not show.
+
+Uploads cost the edge more. Its median for each second of CPU is 19% lower. Against nginx it is 14% lower, and below 0.6.0's range in every run. It takes 13 MiB more.
+Yet 26% more uploads pass each second, and 25% more through nginx, which stands before the same boxes. So the two edges were not measured under the same load: 0.6.0's left its core idle for 30% of the time. The cause of neither change was looked into.

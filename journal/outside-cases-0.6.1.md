@@ -22,3 +22,5 @@ It passes because the app is refused as lost: `restore --lost-only` does not bri
 ## The cases of 0.6.0, again
 
 At 98a36e35, 101 of their scripts ran once, five at a time, with the flags that the new defaults need. **100 pass.** The other is `reports/image-with-mixed-layer-types-is-refused`, which is G98, and open.
+
+At d713c93c, six at a time, the same **100 pass.** Five first failed for want of those flags, and passed with them.

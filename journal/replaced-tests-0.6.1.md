@@ -77,6 +77,7 @@
 | The scripts for G298 and G404 in `open-bugs` | `ChangeOfHandsIT` | Both bugs are fixed. The first test also wants the app to keep its run, with and without an upgrade in place. |
 | `RollbackTest.anEdgeThatHearsOneGenerationFromTwoBoxesHaltsTheFleet`, where no beat lands after the claim | The same, where the store forgets those beats | Such a claim is no longer served (K58), so no edge hears of it. `norIfNoBeatHasToldOfTheClaim` has the old fault. |
 | `ContainerFaultsIT.aGuardThatWaitsForItsSealLeavesTheNetworkAlone` used the shared fleet | `CutOffGuardIT`, on its own | It never ended its cut, so every later case failed. The six faults still share one fleet. |
+| The import in `backup/deploy-paused-through-a-restore-starts-a-second-copy` | The same with `--start-empty` | Its apps are newer than the backup, so the plain import is refused. Nobody else has checked this pair. |
 | `--adopt` in `DamagedCatalogTest` and `DamageIT` | The same with `--start-empty` | The advice has changed ([G460](bugs/G460-adopt-after-a-restore.md)). |
 | `CatalogFollowerTest.aBoxReadsOnlyItsSlots…` counted 6 calls | It counts 7 | A new reader reads the spare copy ([G461](bugs/G461-readers-trust-a-head-behind-its-copy.md)). |
 | `GrowingCatalogTest.oneChangeAndTheStatusReadAFewPagesOfHundreds` allowed `status` 10 pages | It allows 19 | `status` checks the buffer and eight leaves of the second family too ([G465](bugs/G465-lost-slot-page-refuses-apps.md)). |
