@@ -137,3 +137,37 @@ nginx's own runs differ by up to 45%, so a small cost would not show.
 
 Uploads cost the edge more. Its median for each second of CPU is 19% lower. Against nginx it is 14% lower, and below 0.6.0's range in every run. It takes 13 MiB more.
 Yet 26% more uploads pass each second, and 25% more through nginx, which stands before the same boxes. So the two edges were not measured under the same load: 0.6.0's left its core idle for 30% of the time. The cause of neither change was looked into.
+
+## Failover a third time, at d713c93c
+
+`bin/headline --boxes-per-process 1`, on another VM of the same kind, with a fresh seed each time. No run broke a promise, failed a bystander's request, sealed a healthy box, lost a claim to a race or saturated the VM.
+
+| | 0.6.0 | new |
+|---|---|---|
+| Dark time, p50 (s) | 6.91, 6.89, 6.98 | **7.24, 7.32, 7.16** |
+| p99 | 7.80, 7.98, 7.79 | **8.12, 8.20**, 7.96 |
+| Longest | 13.92, 10.74, 10.43 | **15.42**, 10.80, 9.83 |
+| From a death to its seal, p50 (s) | 6.67, 6.67, 6.73 | **6.82, 6.90**, 6.72 |
+| From a claim to the first success, p50 (s) | 0.06, 0.05, 0.07 | **0.30, 0.30, 0.30** |
+| The same at p99 | 0.21, 0.21, 0.27 | **0.60, 0.64, 0.66** |
+| All rebound (s) | 9.35, 10.69, 10.33 | 9.88, 10.31, 9.56 |
+| Failed requests, of 260,000 | 179, 138, 236 | **363, 248**, 227 |
+| A read, p99 (s) | 0.15, 0.08, 0.28 | **2.46**, 0.14, **0.47** |
+| Hostnames moved neither from a victim nor to a newcomer | 0, 5, 0 | 0, 0, 0 |
+| Bucket requests a second, with a death each second | 560, 559, 561 | **689, 666, 683** |
+| Gets a second | 119, 119, 121 | **229, 220, 231** |
+| Bucket requests a second at the peak | 779, 800, 789 | **928, 1,005, 990** |
+| An agent with its guard (MB) | 129, 128, 129 | **138, 138, 138** |
+| The same (% of a core) | 2.21, 2.14, 2.48 | **2.51**, 2.46, **2.50** |
+| An edge at the end (MB) | 347, 357, 351 | **416, 422, 431** |
+| All bound after the import began (s) | 21.48, 20.42, 20.15 | **24.92, 24.00, 25.05** |
+| A new edge serves in (s) | 3.03, 3.11, 2.88 | 2.77, 2.64, 3.07 |
+| The VM's CPU in use (%) | 54, 52, 59 | 60, 58, 59 |
+| The VM's wait for its host's cores (s) | 28, 1, 62 | 5, 2, 17 |
+| Seed | 518886181, 960160556, 736713963 | 525142506, 103500564, 220825900 |
+
+By medians, dark time is 0.3 s worse at p50 and at p99, much as at f6e62800. Most of that comes after the claim, where the first success takes 0.24 s longer at p50.
+39% more requests fail, all of them the victims'. The bucket gets 22% more requests, and nearly all of the added ones are gets.
+An agent with its guard takes 9 MB more memory and 13% more CPU, an edge takes 70 MB more, and an import is bound 4.5 s later.
+In the first run of each, a hostname stayed dark long after its claim: 7.2 s with 0.6.0, and 8.3 s with the new code. Neither that, nor the first new run's slow reads, nor the edge's memory was looked into. No fix was timed alone.
+Later changes, among them eb306cad and 13bafb2e, are not in these runs.
