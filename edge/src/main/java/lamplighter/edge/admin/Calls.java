@@ -83,6 +83,7 @@ final class Calls {
                 case INVALID -> 400;
                 case NOT_FOUND -> 404;
                 case CONFLICT -> 409;
+                case PRECONDITION_FAILED -> 412;
                 case FAILED -> 422;
                 case UNUSABLE, UNAVAILABLE -> 503;
             };

@@ -11,9 +11,17 @@ import lamplighter.protocol.kernel.time.StoreTime;
  * @param waits whether the sender still waits for the answer
  * @param age how long ago the command was given
  */
-public record Sender(BooleanSupplier waits, Supplier<Duration> age) {
+public record Sender(BooleanSupplier waits, Supplier<Duration> age, Conditions conditions) {
     /** For a node's own work, which is never late. */
     public static final Sender SELF = new Sender(() -> true, () -> Duration.ZERO);
+
+    public Sender(BooleanSupplier waits, Supplier<Duration> age) {
+        this(waits, age, Conditions.NONE);
+    }
+
+    public Sender with(Conditions others) {
+        return new Sender(waits, age, others);
+    }
 
     /**
      * Whether the command was given before that moment, by more than the store's clock can blur. A time in the future is from a
@@ -29,6 +37,6 @@ public record Sender(BooleanSupplier waits, Supplier<Duration> age) {
 
     /** For the part of a command that is meant to follow that wait. */
     public Sender after(Duration wait) {
-        return new Sender(waits, () -> age.get().minus(wait));
+        return new Sender(waits, () -> age.get().minus(wait), conditions);
     }
 }

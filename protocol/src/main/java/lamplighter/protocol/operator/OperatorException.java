@@ -11,6 +11,8 @@ public final class OperatorException extends RuntimeException {
         INVALID,
         /** The request contradicts what is stored. Nothing changed. */
         CONFLICT,
+        /** What the caller saw is no longer so. Nothing changed. */
+        PRECONDITION_FAILED,
         /** A deploy's version did not become ready, and the one before it stays. */
         FAILED,
         /** The bucket is damaged, holds no cluster, or has a newer format. */
