@@ -10,6 +10,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>volume</module>
     <module>testing/store</module>
     <module>stores/s3</module>
     <module>node</module>

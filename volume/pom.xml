@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>lamplighter</groupId>
+    <artifactId>lamplighter-parent</artifactId>
+    <version>0.6.1</version>
+  </parent>
+  <artifactId>lamplighter-volume</artifactId>
+  <description>The protocol of volumes: opening, saving, snapshots and collection, with no I/O.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

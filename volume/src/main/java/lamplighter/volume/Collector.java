@@ -1,0 +1,81 @@
+package lamplighter.volume;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.calls.Fanout;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.kernel.calls.RetriedReads;
+
+/**
+ * Lists a volume, and deletes what was made before a head and is not named by it. No later head can name such an object, so the
+ * collector needs no lease and no clock, and may pause anywhere for any time.
+ */
+final class Collector {
+    static final int DELETES_AT_ONCE = 4;
+
+    private final VolumeStore store;
+    private final Set<ObjectId> named = new HashSet<>();
+
+    Collector(VolumeStore store) {
+        this.store = store;
+    }
+
+    void collect(Consumer<Boolean> done) {
+        store.read(Mark.NEW, result -> {
+            if (!(result instanceof ReadResult.Found(View view))) {
+                done.accept(false);
+                return;
+            }
+            Manifest manifest = view.head().manifest();
+            view.base(
+                    inBase -> {
+                        named.addAll(manifest.appliedTo(inBase));
+                        if (manifest.base() != null) {
+                            named.add(manifest.base());
+                        }
+                        readSnapshots(view, 0, done);
+                    },
+                    _ -> done.accept(false));
+        });
+    }
+
+    void deleteWhere(Predicate<String> isGarbage, Runnable done) {
+        List<String> keys = new ArrayList<>();
+        RetriedReads.list(store.context(), store.id().prefix(), page -> {
+            page.entries().stream().map(ListResult.Entry::key).filter(isGarbage).forEach(keys::add);
+            if (page.continuation() == null) {
+                Futures.then(
+                        store.context().scheduler(),
+                        Fanout.each(keys, DELETES_AT_ONCE, key -> Futures.delete(store.context(), key)),
+                        _ -> done.run());
+            }
+        });
+    }
+
+    private void readSnapshots(View view, int next, Consumer<Boolean> done) {
+        if (next == view.snapshots().size()) {
+            deleteWhere(key -> isGarbage(view.head(), key), () -> done.accept(true));
+            return;
+        }
+        Snapshot snapshot = view.snapshots().get(next);
+        view.inventory(
+                snapshot,
+                inventory -> {
+                    named.add(snapshot.object());
+                    named.addAll(inventory.objects());
+                    readSnapshots(view, next + 1, done);
+                },
+                // Even if it was only dropped: a restore before that has named its objects again.
+                _ -> done.accept(false));
+    }
+
+    private boolean isGarbage(Head head, String key) {
+        ObjectId id = ObjectId.parse(key.substring(store.id().prefix().length()));
+        return id != null && head.isAfter(id) && !named.contains(id);
+    }
+}

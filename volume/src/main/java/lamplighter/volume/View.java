@@ -1,0 +1,131 @@
+package lamplighter.volume;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.ETag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A volume as one read of its head found it, or one of its snapshots. A view writes nothing and holds nothing back from collection.
+ * So it gives the right bytes or says that it is outdated, which a snapshot's view is only once that snapshot has been dropped.
+ */
+public final class View implements Version {
+    private final Context context;
+    private final VolumeId volume;
+    private final Head head;
+    private final @Nullable ETag tag;
+    private final @Nullable Inventory snapshot;
+    private final Downloads downloads;
+
+    /** @param tag null if there is no head */
+    View(Context context, VolumeId volume, Head head, @Nullable ETag tag) {
+        this(context, volume, head, tag, null, present -> Arrays.equals(present.root(), head.root()));
+    }
+
+    private View(
+            Context context,
+            VolumeId volume,
+            Head head,
+            @Nullable ETag tag,
+            @Nullable Inventory snapshot,
+            Predicate<Head> stillNeeded) {
+        this.context = context;
+        this.volume = volume;
+        this.head = head;
+        this.tag = tag;
+        this.snapshot = snapshot;
+        downloads = new Downloads(
+                context, volume, (_, present) -> stillNeeded.test(present) ? null : new FetchResult.Outdated());
+    }
+
+    @Override
+    public byte[] root() {
+        return snapshot == null ? head.root() : snapshot.root();
+    }
+
+    @Override
+    public List<ObjectId> hot() {
+        return snapshot == null ? head.hot() : List.of();
+    }
+
+    @Override
+    public void fetch(ObjectId id, Consumer<FetchResult> reply) {
+        for (StoredObject carried : head.carried()) {
+            if (carried.id().equals(id)) {
+                reply.accept(new FetchResult.Fetched(carried));
+                return;
+            }
+        }
+        downloads.fetch(id, reply);
+    }
+
+    public Mark mark() {
+        return head.mark();
+    }
+
+    /** Oldest first. */
+    public List<Snapshot> snapshots() {
+        return head.snapshots();
+    }
+
+    /** A view of one of the snapshots. */
+    public void snapshot(String id, Consumer<ReadResult> reply) {
+        Snapshot listed = head.snapshot(id);
+        if (listed == null) {
+            reply.accept(new ReadResult.Absent());
+            return;
+        }
+        inventory(
+                listed,
+                found -> reply.accept(
+                        new ReadResult.Found(new View(context, volume, head, tag, found, listing(listed)))),
+                failure -> reply.accept(failure instanceof Ending.StateLost lost ? lost : new ReadResult.Absent()));
+    }
+
+    Head head() {
+        return head;
+    }
+
+    @Nullable
+    ETag tag() {
+        return tag;
+    }
+
+    void inventory(Snapshot listed, Consumer<Inventory> found, Consumer<FetchResult> failed) {
+        load(listed.object(), listing(listed), found, failed);
+    }
+
+    /** The objects in the base of the head's manifest. */
+    void base(Consumer<Collection<ObjectId>> found, Consumer<FetchResult> failed) {
+        ObjectId base = head.manifest().base();
+        if (base == null) {
+            found.accept(List.of());
+            return;
+        }
+        load(
+                base,
+                present -> Objects.equals(present.manifest().base(), base),
+                inventory -> found.accept(inventory.objects()),
+                failed);
+    }
+
+    private void load(
+            ObjectId id, Predicate<Head> stillNeeded, Consumer<Inventory> found, Consumer<FetchResult> failed) {
+        new View(context, volume, head, tag, null, stillNeeded).fetch(id, result -> {
+            if (result instanceof FetchResult.Fetched(StoredObject object)) {
+                found.accept(Inventory.decode(object));
+            } else {
+                failed.accept(result);
+            }
+        });
+    }
+
+    private static Predicate<Head> listing(Snapshot snapshot) {
+        return present -> present.snapshots().contains(snapshot);
+    }
+}

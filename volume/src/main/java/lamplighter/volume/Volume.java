@@ -1,0 +1,433 @@
+package lamplighter.volume;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Scope;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.ConditionalWrite;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A volume, for the owner that has opened it. A change is confirmed only by an acknowledged head, every object of which is in the
+ * bucket or carried in that head.
+ *
+ * <pre>
+ * idle ──somebody waits──▶ cut ──the rest fits in the head──▶ sent ──acknowledged──▶ idle
+ *                                                              └──refused──▶ ended, as after close or a lost object
+ * </pre>
+ *
+ * One save is under way at a time, and all who come meanwhile share the next.
+ */
+public final class Volume implements Version {
+    public static final int MOST_OBJECT_BYTES = 4 << 20;
+
+    /** A save waits for uploads until no more than this is left for the head to carry. */
+    static final int MOST_CARRIED_BYTES = 1 << 20;
+
+    private static final int MOST_UNSENT_BYTES = 16 << 20;
+
+    /** Late enough to stay out of a failover, and to find the last owner's late puts. */
+    private static final Duration COLLECT_AFTER = Duration.ofMinutes(1);
+
+    private record Waiter(long changes, Consumer<SaveResult> reply) {}
+
+    /** @param change applied to the draft just before a cut; returns why it was refused, or null */
+    private record Order(Supplier<@Nullable String> change, Consumer<SaveResult> reply) {}
+
+    private record Save(Head head, long changes, List<StoredObject> unsent, Set<ObjectId> garbage) {}
+
+    private final VolumeId id;
+    private final Scope scope;
+    private final Context context;
+    private final Context withinLease;
+    private final Draft draft;
+    private final Uploads uploads;
+    private final Downloads downloads;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private final List<Order> nextOrders = new ArrayList<>();
+    private final List<Consumer<SaveResult>> ordersUnderWay = new ArrayList<>();
+    private final List<Runnable> awaitingRoom = new ArrayList<>();
+
+    private Head acknowledged;
+    private ETag tag;
+    private StoreTime storeTime;
+    private LocalTick storeTimeAt;
+    private long saved;
+    private boolean saving;
+    private @Nullable Save awaitingUploads;
+    private int restores;
+    private boolean collectionPlanned;
+    private @Nullable Contents contents;
+    private Consumer<Ending> ended = _ -> {};
+    private @Nullable Ending ending;
+
+    Volume(
+            VolumeStore store,
+            Head opened,
+            ConditionalWrite.Landed landed,
+            Collection<ObjectId> inBase,
+            BooleanSupplier leaseRunning) {
+        id = store.id();
+        scope = new Scope(store.context());
+        context = scope.context();
+        withinLease = context.taking(new WithinLease(context, leaseRunning));
+        acknowledged = opened.carrying(List.of());
+        tag = landed.tag();
+        storeTime = landed.now();
+        storeTimeAt = context.now();
+        uploads = new Uploads(context, id, this::uploaded, this::end);
+        downloads = new Downloads(context, id, this::excuse);
+        draft = new Draft(acknowledged, inBase, uploads::put);
+        opened.carried().forEach(uploads::put);
+        if (opened.opening() > 1) {
+            planCollection();
+        }
+    }
+
+    /**
+     * From now on, saves ask the file system for the root. Until then they keep the one that was found.
+     *
+     * @param onEnd told once, before those who wait, when the volume can be used no further
+     */
+    public void attach(Contents fileSystem, Consumer<Ending> onEnd) {
+        if (contents != null || restores > 0) {
+            throw new IllegalStateException("volume " + id + " is in use");
+        }
+        contents = fileSystem;
+        ended = onEnd;
+        if (ending != null) {
+            onEnd.accept(ending);
+        }
+    }
+
+    /** Makes an object, and starts to upload it. Every head from the next on names it, until it is dropped. */
+    public StoredObject add(byte[] content) {
+        if (content.length == 0 || content.length > MOST_OBJECT_BYTES || restores > 0) {
+            throw new IllegalArgumentException("volume " + id + " takes no object of " + content.length + " bytes now");
+        }
+        return draft.add(content);
+    }
+
+    /**
+     * As {@link #add}, for an object that no root uses until it has landed. So no save carries it or waits for it. This is for cleaning.
+     *
+     * @param landed run once the bucket has it, unless it has been deleted or the volume has ended by then
+     */
+    public StoredObject addInBackground(byte[] content, Runnable landed) {
+        StoredObject object = add(content);
+        uploads.inBackground(object.id(), landed);
+        return object;
+    }
+
+    /** Says that no root from the next on will use the object. It is deleted some time after that save. */
+    public void drop(ObjectId object) {
+        draft.drop(object);
+    }
+
+    /**
+     * All that has been added and not dropped. After an opening, the file system drops those that its tree does not use, such as
+     * the objects of a file that was deleted while open.
+     */
+    public Set<ObjectId> objects() {
+        return draft.objects();
+    }
+
+    /** False while too much waits in memory to be uploaded. Writers should then wait. */
+    public boolean hasRoom() {
+        return uploads.unsentBytes() < MOST_UNSENT_BYTES;
+    }
+
+    /** Runs the task once there is room, or the volume has ended. */
+    public void awaitRoom(Runnable task) {
+        if (hasRoom() || ending != null) {
+            task.run();
+        } else {
+            awaitingRoom.add(task);
+        }
+    }
+
+    /** Answers once that many of the file system's {@link Contents#changes} are in the bucket. */
+    public void save(long changes, Consumer<SaveResult> reply) {
+        if (changes > (contents == null ? 0 : contents.changes())) {
+            throw new IllegalArgumentException("volume " + id + " has not had " + changes + " changes");
+        }
+        if (ending != null) {
+            reply.accept(ending);
+        } else if (changes <= saved) {
+            reply.accept(new SaveResult.Saved(mark()));
+        } else {
+            waiters.add(new Waiter(changes, reply));
+            saveSoon();
+        }
+    }
+
+    /** How many changes are confirmed. */
+    public long saved() {
+        return saved;
+    }
+
+    /** That of the last acknowledged head, like {@link #root}, {@link #hot} and {@link #snapshots}. */
+    public Mark mark() {
+        return acknowledged.mark();
+    }
+
+    @Override
+    public byte[] root() {
+        return acknowledged.root();
+    }
+
+    @Override
+    public List<ObjectId> hot() {
+        return acknowledged.hot();
+    }
+
+    /** Oldest first. */
+    public List<Snapshot> snapshots() {
+        return acknowledged.snapshots();
+    }
+
+    /** A lost object ends the volume. */
+    @Override
+    public void fetch(ObjectId object, Consumer<FetchResult> reply) {
+        StoredObject unsent = uploads.unsent(object);
+        if (ending != null) {
+            reply.accept(ending);
+        } else if (unsent != null) {
+            reply.accept(new FetchResult.Fetched(unsent));
+        } else {
+            downloads.fetch(object, result -> {
+                if (result instanceof Ending why) {
+                    end(why);
+                }
+                reply.accept(result);
+            });
+        }
+    }
+
+    /** Saves, and keeps that version. If there is a snapshot of that id already, it stays as it is. */
+    public void snapshot(String snapshot, Consumer<SaveResult> reply) {
+        order(() -> draft.takeSnapshot(snapshot, now()), reply);
+    }
+
+    public void dropSnapshot(String snapshot, Consumer<SaveResult> reply) {
+        order(
+                () -> {
+                    draft.dropSnapshot(snapshot);
+                    return null;
+                },
+                reply);
+    }
+
+    /**
+     * Puts a snapshot in place of the present version, whole or not at all. No file system may be attached until it is answered.
+     *
+     * @param undo the id under which the same save keeps the present version. If that exists, the restore has been done before.
+     */
+    public void restore(String snapshot, String undo, Consumer<SaveResult> reply) {
+        if (contents != null) {
+            throw new IllegalStateException("volume " + id + " is in use");
+        }
+        restores++;
+        Consumer<SaveResult> answer = result -> {
+            restores--;
+            reply.accept(result);
+        };
+        Snapshot wanted = draft.snapshot(snapshot);
+        if (wanted == null || draft.snapshot(undo) != null) {
+            order(() -> draft.snapshot(undo) == null ? "there is no snapshot " + snapshot : null, answer);
+            return;
+        }
+        fetch(wanted.object(), result -> {
+            switch (result) {
+                case FetchResult.Fetched(StoredObject object) ->
+                    order(() -> restore(wanted, Inventory.decode(object), undo), answer);
+                case FetchResult.Outdated() ->
+                    answer.accept(new SaveResult.Refused("there is no snapshot " + snapshot));
+                case Ending why -> answer.accept(why);
+            }
+        });
+    }
+
+    /** Stops at once, and saves nothing more. A save that is under way may still land. */
+    public void close() {
+        end(new Ending.Closed("volume " + id + " was closed"));
+    }
+
+    private @Nullable String restore(Snapshot wanted, Inventory inventory, String undo) {
+        if (draft.snapshot(undo) != null) {
+            return null;
+        }
+        // It may have been dropped while its list was being read, and its objects collected.
+        if (!wanted.equals(draft.snapshot(wanted.id()))) {
+            return "there is no snapshot " + wanted.id();
+        }
+        String refusal = draft.takeSnapshot(undo, now());
+        if (refusal == null) {
+            draft.restore(inventory);
+        }
+        return refusal;
+    }
+
+    private void order(Supplier<@Nullable String> change, Consumer<SaveResult> reply) {
+        if (ending != null) {
+            reply.accept(ending);
+        } else {
+            nextOrders.add(new Order(change, reply));
+            saveSoon();
+        }
+    }
+
+    /** Never within the caller's own call, in the middle of which the tree may be half changed. */
+    private void saveSoon() {
+        if (!saving && !(waiters.isEmpty() && nextOrders.isEmpty())) {
+            saving = true;
+            context.scheduler().execute(this::cut);
+        }
+    }
+
+    private void cut() {
+        long changes = 0;
+        if (contents != null) {
+            draft.describe(contents.root(), contents.hot());
+            changes = contents.changes();
+        }
+        for (Order order : drain(nextOrders)) {
+            String refusal = order.change().get();
+            ordersUnderWay.add(
+                    refusal == null ? order.reply() : _ -> order.reply().accept(new SaveResult.Refused(refusal)));
+        }
+        Head head = draft.cut();
+        Set<ObjectId> garbage = draft.takeGarbage();
+        List<StoredObject> unsent = uploads.neededBySaves();
+        unsent.removeIf(object -> garbage.contains(object.id()));
+        awaitingUploads = new Save(head, changes, unsent, garbage);
+        sendIfReady();
+    }
+
+    private void uploaded() {
+        sendIfReady();
+        offerRoom();
+    }
+
+    private void sendIfReady() {
+        Save save = awaitingUploads;
+        if (save == null) {
+            return;
+        }
+        save.unsent().removeIf(object -> uploads.unsent(object.id()) == null);
+        if (save.unsent().stream().mapToLong(object -> object.id().length()).sum() > MOST_CARRIED_BYTES) {
+            return;
+        }
+        awaitingUploads = null;
+        var write =
+                new Write(id.headKey(), tag, save.head().carrying(save.unsent()).encode(id));
+        ConditionalWrite.start(withinLease, write, outcome -> {
+            switch (outcome) {
+                case ConditionalWrite.Landed landed -> acknowledge(save, landed);
+                case ConditionalWrite.Lost lost -> end(whyRefused(lost.current()));
+            }
+        });
+    }
+
+    private void acknowledge(Save save, ConditionalWrite.Landed landed) {
+        if (!save.head().snapshots().containsAll(acknowledged.snapshots())) {
+            planCollection();
+        }
+        acknowledged = save.head();
+        tag = landed.tag();
+        storeTime = landed.now();
+        storeTimeAt = context.now();
+        saved = save.changes();
+        saving = false;
+        save.garbage().forEach(uploads::delete);
+
+        List<Consumer<SaveResult>> replies = drain(ordersUnderWay);
+        waiters.stream().filter(waiter -> waiter.changes() <= saved).forEach(waiter -> replies.add(waiter.reply()));
+        waiters.removeIf(waiter -> waiter.changes() <= saved);
+        saveSoon();
+        var result = new SaveResult.Saved(mark());
+        replies.forEach(reply -> reply.accept(result));
+        offerRoom();
+    }
+
+    private Ending whyRefused(GetResult.@Nullable Found current) {
+        try {
+            Ending why = supersededBy(Head.read(id, current, mark()));
+            return why != null ? why : new Ending.StateLost(id.headKey() + " is not as its owner left it");
+        } catch (Head.Unreadable e) {
+            return e.loss();
+        }
+    }
+
+    private @Nullable Ending supersededBy(Head present) {
+        return present.opening() > acknowledged.opening()
+                ? new Ending.Superseded("generation " + present.generation() + " has opened volume " + id)
+                : null;
+    }
+
+    private @Nullable FetchResult excuse(ObjectId missing, Head present) {
+        Ending superseded = supersededBy(present);
+        if (superseded != null) {
+            return superseded;
+        }
+        boolean needed = draft.objects().contains(missing)
+                || present.snapshots().stream().anyMatch(one -> one.object().equals(missing));
+        return needed ? null : new FetchResult.Outdated();
+    }
+
+    private void planCollection() {
+        if (!collectionPlanned) {
+            collectionPlanned = true;
+            context.after(context.jitter(COLLECT_AFTER), () -> {
+                collectionPlanned = false;
+                new VolumeStore(context, id).collect(finished -> {
+                    if (!finished) {
+                        planCollection();
+                    }
+                });
+            });
+        }
+    }
+
+    private void offerRoom() {
+        while (!awaitingRoom.isEmpty() && (hasRoom() || ending != null)) {
+            awaitingRoom.removeFirst().run();
+        }
+    }
+
+    private StoreTime now() {
+        return new StoreTime(
+                storeTime.epochMillis() + context.now().since(storeTimeAt).toMillis());
+    }
+
+    private void end(Ending why) {
+        if (ending != null) {
+            return;
+        }
+        ending = why;
+        scope.close();
+        ended.accept(why);
+        drain(waiters).forEach(waiter -> waiter.reply().accept(why));
+        drain(ordersUnderWay).forEach(reply -> reply.accept(why));
+        drain(nextOrders).forEach(order -> order.reply().accept(why));
+        downloads.end(why);
+        offerRoom();
+    }
+
+    private static <T> List<T> drain(List<T> list) {
+        List<T> all = new ArrayList<>(list);
+        list.clear();
+        return all;
+    }
+}
