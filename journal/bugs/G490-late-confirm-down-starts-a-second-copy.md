@@ -10,6 +10,8 @@ The edge resumed, and confirmed the new life down. Two copies of the app ran.
 **Fix.** Both facts are now a `Sender` in the context of every command and call. `confirm-down` is dropped if its sender has gone, and refuses a departure that is later than itself.
 Past 25 s by its own clock it refuses any, so a step of the store's clock cannot let an old word through.
 
-**Cost.** A `confirm-down` that waited over 25 s for the bucket must be given again. A wait before the command is parsed, or the call reaches the edge's machine, still leaves no trace: see [N13](N13-stall-before-the-first-read.md).
+That cost a refusal after any wait of over 25 s, and a wait before the command was parsed still left no trace: a `confirm-down` in a queue could start a second copy.
 
-**Test.** `LateFleetCommandsTest.aWordAboutOneLifeOfABoxDoesNotConfirmALaterOneDown` and `aCallThatWasGivenUpChangesNothing`.
+**Fix, in 0.7.0.** The command names the incarnation. That one is off for good, so the word stays true however late it comes, and `confirm-down` no longer looks at any clock.
+
+**Test.** `LateFleetCommandsTest.aWordAboutOneLifeOfABoxDoesNotConfirmALaterOneDown`, `norDoesItAfterAWaitInAQueueThatLeftNoTrace` and `aCallThatWasGivenUpChangesNothing`.

@@ -114,7 +114,8 @@ def _waits(history: History) -> Iterator[tuple[Tenure, float]]:
     The audit's own faults decide this, and not what the seal says.
     """
     for fault in history.incidents("split", "split") + history.incidents("power-off", "survivor"):
-        confirms = (one.began for one in history.commands("confirm-down", fault.node) if one.began > fault.began)
+        named = (one for one in history.commands("confirm-down") if one.args[1].startswith(f"{fault.node}:"))
+        confirms = (one.began for one in named if one.began > fault.began)
         until = fault.ended if fault.kind == "split" else min(confirms, default=math.inf)
         for tenure in history.tenures_at(fault.node, fault.began):
             # A box whose last beat named no witnesses cannot ride, and one that has released has stopped.

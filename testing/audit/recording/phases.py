@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import random
 import shutil
 import time
@@ -231,6 +232,8 @@ class Phases:
     async def _survivor(self) -> None:
         """Every edge and all boxes but one go silent, until that one has taken everything or the deadline is past."""
         _, *lost = self._random.sample(self._fleet.boxes, len(self._fleet.boxes))
+        listed = json.loads((await self._console.insist("boxes", "--json")).output)["boxes"]
+        incarnations = {box["box"]: f"{box['box']}:{box.get('incarnation')}" for box in listed}
         deadline = time.time() + PAST_THE_DEADLINE_S
         # The edges die first, or on a slow machine they would have time to withdraw from the boxes.
         nodes = [*self._fleet.edges, *lost]
@@ -248,7 +251,7 @@ class Phases:
         if self._options.rides_out:
             await asyncio.sleep(UNCONFIRMED_S)
             await self._console.run("status")
-            await asyncio.gather(*(self._console.run("confirm-down", box.name) for box in lost))
+            await asyncio.gather(*(self._console.run("confirm-down", incarnations[box.name]) for box in lost))
 
     async def _damage(self) -> None:
         """The bucket goes back in time or loses an object, and is recovered. Or a backup is restored."""

@@ -101,7 +101,7 @@ async function operate(): Promise<void> {
   process.kill(Number(process.argv[3]), "SIGKILL");
   assert.equal((await panel.deployApp({ app, requestBody: { "env.A": "after" } })).served, true);
   assert.equal((await reader.getApp({ app })).box, "b");
-  assert.deepEqual((await operator.confirmDown({ box: "a" })).confirmed, []);
+  assert.deepEqual((await operator.confirmDown({ box: "a:0123456789abcdef" })).confirmed, []);
   await until(async () => (await reader.topApps()).apps.some((entry) => entry.app === app));
 }
 

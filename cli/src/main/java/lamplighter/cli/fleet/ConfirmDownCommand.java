@@ -1,11 +1,11 @@
 package lamplighter.cli.fleet;
 
 import java.util.List;
-import lamplighter.cli.common.Converters;
+import java.util.stream.Collectors;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.operations.FleetJson;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.Confirmation;
-import lamplighter.protocol.state.roster.Departure;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,24 +15,23 @@ import picocli.CommandLine.Parameters;
             "Says that boxes which were lost with most of their witnesses are off, so that their apps may wake elsewhere.",
             "Only ride-out needs it, and 'status' names the boxes. If one is only cut off, two copies of its apps run."
         },
-        footer = "%nExample:%n  lamplighter confirm-down box-17 box-18")
+        footer = "%nExample:%n  lamplighter confirm-down box-17:5f0c2e9a41d7b863 box-18:c41e07b2d95a3f68")
 public final class ConfirmDownCommand extends ReportingCommand {
-    @Parameters(paramLabel = "BOX", arity = "1..*", converter = Converters.Box.class, description = "The boxes' names.")
-    private List<String> boxes;
+    @Parameters(paramLabel = "BOX:INCARNATION", arity = "1..*", description = "As 'status' prints them.")
+    private List<String> names;
 
     @Override
     protected int run() {
-        List<Departure> confirmed = await(context -> Confirmation.confirmDown(context, boxes));
+        List<BoxIncarnation> down =
+                usable(() -> names.stream().map(BoxIncarnation::parse).toList());
+        List<BoxIncarnation> confirmed = await(context -> Confirmation.confirmDown(context, down));
         report(
                 FleetJson.confirmedDown(confirmed),
-                String.join(
-                        System.lineSeparator(),
-                        boxes.stream()
-                                .map(box ->
-                                        confirmed.stream().map(Departure::box).anyMatch(box::equals)
-                                                ? "The apps of " + box + " may wake."
-                                                : "Nothing waits for " + box + ".")
-                                .toList()));
+                down.stream()
+                        .map(named -> confirmed.contains(named)
+                                ? "The apps of " + named.box() + " may wake."
+                                : "Nothing waits for " + named + ".")
+                        .collect(Collectors.joining(System.lineSeparator())));
         return 0;
     }
 }

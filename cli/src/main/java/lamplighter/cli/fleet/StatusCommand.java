@@ -81,7 +81,9 @@ public final class StatusCommand extends ReportingCommand {
             summary.row(
                     "WAITING",
                     "boxes may be serving, cut off with their witnesses, until their rides end. Once you know that they are off: lamplighter confirm-down "
-                            + String.join(" ", status.unconfirmed()));
+                            + status.unconfirmed().stream()
+                                    .map(Object::toString)
+                                    .collect(Collectors.joining(" ")));
         }
         status.edgeAdvice().forEach(advice -> summary.row("Edges", advice));
         status.reach()

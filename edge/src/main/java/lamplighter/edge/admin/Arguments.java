@@ -25,6 +25,7 @@ import lamplighter.node.Parsing;
 import lamplighter.node.admin.Exchange;
 import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.kernel.Quantities;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.cluster.Profile;
@@ -80,6 +81,10 @@ final class Arguments {
 
     String box() {
         return Profile.checkName("box", exchange.rest());
+    }
+
+    BoxIncarnation incarnation() {
+        return BoxIncarnation.parse(exchange.rest());
     }
 
     @Nullable

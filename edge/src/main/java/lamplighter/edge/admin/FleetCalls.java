@@ -10,6 +10,7 @@ import lamplighter.node.operations.AppJson;
 import lamplighter.node.operations.ClusterJson;
 import lamplighter.node.operations.FleetJson;
 import lamplighter.node.operations.SettingsEdit;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.DrainTarget;
@@ -94,8 +95,8 @@ final class FleetCalls {
     }
 
     private static Operation confirmDown(Arguments given) {
-        List<String> boxes = List.of(given.box());
-        return operator -> Confirmation.confirmDown(operator.context(), boxes).thenApply(FleetJson::confirmedDown);
+        List<BoxIncarnation> down = List.of(given.incarnation());
+        return operator -> Confirmation.confirmDown(operator.context(), down).thenApply(FleetJson::confirmedDown);
     }
 
     private static DrainTarget target(Arguments given) {

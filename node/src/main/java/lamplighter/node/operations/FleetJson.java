@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.DrainTarget;
 import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.protocol.operator.status.Status;
@@ -13,7 +14,6 @@ import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Profile;
-import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.warden.placement.Headroom;
 
@@ -48,7 +48,13 @@ public final class FleetJson {
                     .put("fleet_fits_without", pool.fleetFitsWithout())
                     .put("share_after_loss", after == null || after.isInfinite() ? null : after);
         }
-        status.unconfirmed().forEach(json.putArray("unconfirmed_boxes")::add);
+        status.unconfirmed().stream()
+                .map(BoxIncarnation::box)
+                .distinct()
+                .forEach(json.putArray("unconfirmed_boxes")::add);
+        status.unconfirmed().stream()
+                .map(BoxIncarnation::toString)
+                .forEach(json.putArray("unconfirmed_incarnations")::add);
         status.reach().edgesAtFault().forEach(json.putArray("edges_at_fault")::add);
         status.stuckBoxes().forEach(json.putArray("stuck_boxes")::add);
         status.edgeAdvice().forEach(json.putArray("edge_advice")::add);
@@ -108,9 +114,9 @@ public final class FleetJson {
         return of(target).put("was_drained", wasDrained);
     }
 
-    public static ObjectNode confirmedDown(List<Departure> confirmed) {
+    public static ObjectNode confirmedDown(List<BoxIncarnation> confirmed) {
         ObjectNode json = instance.objectNode();
-        confirmed.stream().map(Departure::box).distinct().forEach(json.putArray("confirmed")::add);
+        confirmed.stream().map(BoxIncarnation::box).distinct().forEach(json.putArray("confirmed")::add);
         return json;
     }
 

@@ -23,6 +23,7 @@ import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.operator.apps.AppMove;
 import lamplighter.protocol.operator.apps.AppRestart;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
@@ -145,7 +146,8 @@ class InterruptedCommandsTest {
                 named(
                         "confirm-down",
                         new Case(
-                                context -> Confirmation.confirmDown(context, List.of("lost")),
+                                context -> Confirmation.confirmDown(
+                                        context, List.of(new BoxIncarnation("lost", "lost-1"))),
                                 null,
                                 c -> c.status().roster().unconfirmed(),
                                 InterruptedCommandsTest::loseARider)),

@@ -20,6 +20,7 @@ import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.operator.apps.AppMove;
 import lamplighter.protocol.operator.apps.AppRestart;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
@@ -130,7 +131,16 @@ class LateFleetCommandsTest {
         cluster.world.await(confirmDown(stalled()));
         assertThat(roster().unconfirmed()).isEmpty();
         loseARider("lost-2");
-        assertRefused(LateFleetCommandsTest::confirmDown, stalled, OVERTAKEN);
+        assertRefused(LateFleetCommandsTest::confirmDown, stalled, "another incarnation");
+    }
+
+    @Test
+    void norDoesItAfterAWaitInAQueueThatLeftNoTrace() {
+        loseARider("lost-1");
+        run(LateFleetCommandsTest::confirmDown);
+        run(LateFleetCommandsTest::confirmDown);
+        loseARider("lost-2");
+        assertRefused(LateFleetCommandsTest::confirmDown, cluster.context, "another incarnation");
     }
 
     @Test
@@ -280,7 +290,7 @@ class LateFleetCommandsTest {
     }
 
     private static CompletableFuture<?> confirmDown(Context context) {
-        return Confirmation.confirmDown(context, List.of("lost"));
+        return Confirmation.confirmDown(context, List.of(new BoxIncarnation("lost", "lost-1")));
     }
 
     private static CompletableFuture<?> confirmLost(Context context) {

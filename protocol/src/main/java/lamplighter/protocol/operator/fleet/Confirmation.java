@@ -10,6 +10,7 @@ import lamplighter.protocol.operator.OperatorException;
 import lamplighter.protocol.operator.Session;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Departure;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 
 /**
@@ -19,36 +20,43 @@ import lamplighter.protocol.state.roster.Roster;
 public final class Confirmation {
     private Confirmation() {}
 
-    /** Completes with the departures that it confirmed: those that its sender can have known of, and no later one. */
-    public static CompletableFuture<List<Departure>> confirmDown(Context context, List<String> boxes) {
+    /** Completes with those that heirs were waiting for. The word is about one incarnation, so it stays true however late it comes. */
+    public static CompletableFuture<List<BoxIncarnation>> confirmDown(Context context, List<BoxIncarnation> down) {
         return Session.once(
                 context,
-                session -> session.roster()
-                        .thenCompose(_ -> Meanwhile.of(session))
-                        .thenCompose(meanwhile -> {
-                            Roster seen = session.rosters().roster();
-                            for (String box : boxes) {
-                                if (seen.unconfirmed().stream()
-                                                .noneMatch(gone -> gone.box().equals(box))
-                                        && seen.named(box) != null) {
-                                    throw OperatorException.conflict(box
-                                            + " has not been declared dead, so it cannot be confirmed down yet. That takes another box"
-                                            + " that is running; 'lamplighter status' then says WAITING");
-                                }
-                            }
-                            List<Departure> named = seen.unconfirmed().stream()
-                                    .filter(gone -> boxes.contains(gone.box()))
-                                    .toList();
-                            named.forEach(
-                                    gone -> meanwhile.checkKnewOf(gone.at(), gone.box() + " has been declared dead"));
-                            return session.amendRoster(roster -> confirming(roster, named))
-                                    .thenApply(_ -> named);
-                        }));
+                session -> session.roster().thenCompose(seen -> {
+                    Meanwhile.checkAwaited(session.sender());
+                    List<BoxIncarnation> waiting =
+                            seen.unconfirmed().stream().map(BoxIncarnation::of).toList();
+                    down.stream()
+                            .filter(named -> !waiting.contains(named))
+                            .forEach(named -> refuseIfMistaken(seen, named, down));
+                    return session.amendRoster(roster -> confirming(roster, down))
+                            .thenApply(_ -> down.stream()
+                                    .distinct()
+                                    .filter(waiting::contains)
+                                    .toList());
+                }));
     }
 
-    private static Optional<Change> confirming(Roster roster, List<Departure> named) {
+    /** For an incarnation that nothing waits for. */
+    private static void refuseIfMistaken(Roster roster, BoxIncarnation named, List<BoxIncarnation> down) {
+        Member member = roster.named(named.box());
+        if (member != null && member.incarnation().equals(named.incarnation())) {
+            throw OperatorException.conflict(named
+                    + " has not been declared dead, so it cannot be confirmed down yet. That takes another box"
+                    + " that is running; 'lamplighter status' then says WAITING");
+        } else if (roster.unconfirmed().stream()
+                .anyMatch(gone -> gone.box().equals(named.box()) && !down.contains(BoxIncarnation.of(gone)))) {
+            throw OperatorException.conflict(
+                    "nothing was changed: heirs wait for another incarnation of %s than %s; see 'lamplighter status'"
+                            .formatted(named.box(), named.incarnation()));
+        }
+    }
+
+    private static Optional<Change> confirming(Roster roster, List<BoxIncarnation> down) {
         List<Departure> confirmed = roster.unconfirmed().stream()
-                .filter(named::contains)
+                .filter(gone -> down.contains(BoxIncarnation.of(gone)))
                 .map(Departure::confirmed)
                 .toList();
         return confirmed.isEmpty()

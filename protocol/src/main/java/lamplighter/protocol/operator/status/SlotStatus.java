@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.operator.Beats;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
@@ -220,7 +221,7 @@ public record SlotStatus(
         if (awaited != null) {
             return dark(
                     "its last owner %s may still be serving, cut off with its witnesses; if it is off, run 'lamplighter confirm-down %s'"
-                            .formatted(awaited.box(), awaited.box()),
+                            .formatted(awaited.box(), BoxIncarnation.of(awaited)),
                     binding.since());
         }
         if (binding.isDisowned(roster)) {

@@ -20,6 +20,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.operator.Progress;
 import lamplighter.protocol.operator.Session;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.recovery.LostApps;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -30,7 +31,6 @@ import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.link.ReachReports;
-import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.warden.placement.Headroom;
@@ -97,11 +97,10 @@ public record Status(
     }
 
     /** The boxes that have left the roster, and may be serving still. */
-    public List<String> unconfirmed() {
+    public List<BoxIncarnation> unconfirmed() {
         return roster.unconfirmed().stream()
-                .map(Departure::box)
-                .distinct()
-                .sorted()
+                .map(BoxIncarnation::of)
+                .sorted(Comparator.comparing(BoxIncarnation::box))
                 .toList();
     }
 

@@ -14,6 +14,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.operator.Progress;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.DrainTarget;
@@ -440,10 +441,12 @@ class FleetReportsTest {
     @Test
     void confirmDownDoesNotCallABoxLiveThatNobodyIsLeftToSeal() {
         cluster.startBoxes("a");
+        var down =
+                BoxIncarnation.of(cluster.status().roster().members().getFirst().asOwner());
         cluster.powerOff("a");
         world.runFor(LIMIT);
 
-        assertThatThrownBy(() -> world.await(Confirmation.confirmDown(cluster.context, List.of("a"))))
+        assertThatThrownBy(() -> world.await(Confirmation.confirmDown(cluster.context, List.of(down))))
                 .hasMessageContaining("has not been declared dead");
     }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.binding.Suspicion;
@@ -254,7 +255,7 @@ public final class Trial {
 
     /** The operator's word is true: each incarnation that it names has ended. */
     private void confirmTheDead() {
-        List<String> dead = history.roster().unconfirmed().stream()
+        List<BoxIncarnation> dead = history.roster().unconfirmed().stream()
                 .collect(Collectors.groupingBy(Departure::box, TreeMap::new, Collectors.toList()))
                 .entrySet()
                 .stream()
@@ -262,7 +263,8 @@ public final class Trial {
                         .map(gone -> requireNonNull(history.life(gone.incarnation())))
                         .noneMatch(life -> life.agent().process().isAlive()
                                 && life.agent().apps().belongTo(life.incarnation())))
-                .map(Map.Entry::getKey)
+                .flatMap(box -> box.getValue().stream())
+                .map(BoxIncarnation::of)
                 .toList();
         if (!dead.isEmpty()) {
             fleet.operator().confirmDown(dead);

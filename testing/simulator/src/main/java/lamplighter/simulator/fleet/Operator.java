@@ -20,6 +20,7 @@ import lamplighter.protocol.operator.apps.AppRestart;
 import lamplighter.protocol.operator.backup.Backup;
 import lamplighter.protocol.operator.backup.LostStateRestore;
 import lamplighter.protocol.operator.backup.Restore;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.operator.fleet.ClusterSettings;
 import lamplighter.protocol.operator.fleet.Confirmation;
 import lamplighter.protocol.operator.fleet.Draining;
@@ -35,6 +36,7 @@ import lamplighter.protocol.operator.status.Status;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.roster.Roster;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +145,15 @@ public final class Operator {
         return run("status", context -> Status.read(context, Progress.NONE).thenAccept(report));
     }
 
-    public Command confirmDown(List<String> boxes) {
+    /** Of the incarnations of that box which heirs wait for in that roster. */
+    public Command confirmDown(Roster roster, String box) {
+        return confirmDown(roster.unconfirmed().stream()
+                .filter(gone -> gone.box().equals(box))
+                .map(BoxIncarnation::of)
+                .toList());
+    }
+
+    public Command confirmDown(List<BoxIncarnation> boxes) {
         return run("confirm-down " + boxes, context -> Confirmation.confirmDown(context, boxes));
     }
 

@@ -326,7 +326,7 @@ class RideOutTest extends Incident {
         splitOff(second, seconds(100));
         runUntilShopLeaves(second);
 
-        complete(fleet.operator().confirmDown(List.of(first.name())));
+        complete(fleet.operator().confirmDown(history.roster(), first.name()));
         runFor(15);
         assertThat(shop().awaits()).hasSize(2);
         assertThat(serves(owner())).isFalse();
@@ -356,7 +356,7 @@ class RideOutTest extends Incident {
         assertThat(owner().agent().upgrades()).isOne();
         assertThat(serves(owner())).isFalse();
 
-        complete(fleet.operator().confirmDown(List.of(first.name())));
+        complete(fleet.operator().confirmDown(history.roster(), first.name()));
         complete(deploy);
     }
 
@@ -374,7 +374,7 @@ class RideOutTest extends Incident {
         runFor(40);
         assertThat(drain.isOver()).isFalse();
 
-        complete(fleet.operator().confirmDown(List.of(box.name())));
+        complete(fleet.operator().confirmDown(history.roster(), box.name()));
         complete(drain);
     }
 
@@ -394,7 +394,7 @@ class RideOutTest extends Incident {
         assertThat(history.roster().unconfirmed()).extracting(Departure::box).containsExactly(box.name());
         assertThat(get()).isNotInstanceOf(Answer.Served.class);
 
-        complete(fleet.operator().confirmDown(List.of(box.name())));
+        complete(fleet.operator().confirmDown(history.roster(), box.name()));
         everythingIsServed();
     }
 
@@ -420,7 +420,7 @@ class RideOutTest extends Incident {
         long ridersMost = shopsApp().generation(ridden.generation(), ridden.claims());
         assertThat(shop().generation()).isLessThanOrEqualTo(ridersMost);
 
-        complete(fleet.operator().confirmDown(List.of(rider.name())));
+        complete(fleet.operator().confirmDown(history.roster(), rider.name()));
         runUntil(() -> shop().owner() != null && owner().agent().wouldServe(shop().slot(), shop().generation()));
 
         assertThat(shop().generation()).isGreaterThan(ridersMost);

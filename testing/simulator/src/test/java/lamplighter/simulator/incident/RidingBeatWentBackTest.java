@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import lamplighter.protocol.operator.fleet.BoxIncarnation;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -41,7 +42,7 @@ class RidingBeatWentBackTest extends Incident {
         }
 
         box.powerOff();
-        complete(fleet.operator().confirmDown(List.of(box.name())));
+        complete(fleet.operator().confirmDown(List.of(new BoxIncarnation(box.name(), life.incarnation()))));
         runUntil(() -> serves(owner()));
     }
 
