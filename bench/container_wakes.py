@@ -17,7 +17,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from testing.drill.client import LAUNCHER
+from testing.drill.client import LAUNCHER, isolate
 
 POLL_SECONDS = 0.0005
 
@@ -79,6 +79,7 @@ def main() -> None:
     parser.add_argument("--gap", type=float, default=0.2, help="seconds between one measurement and the next")
     parser.add_argument("--port", type=int, default=8080, help="it and the next ten must be free")
     flags = parser.parse_args()
+    isolate()
     own_port, name = flags.port + 10, f"wakes-{os.getpid()}"
 
     with tempfile.TemporaryDirectory() as bundle:

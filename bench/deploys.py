@@ -23,7 +23,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from testing.drill.client import LAUNCHER, Address, Fleet, Node
+from testing.drill.client import LAUNCHER, Address, Fleet, Node, isolate
 
 HOSTNAME = "shop.example"
 TOKEN = "bench"
@@ -130,6 +130,8 @@ def main() -> None:
     parser.add_argument("--start", type=float, default=0.3, help="seconds that the app sleeps before it listens")
     parser.add_argument("--runtime")
     flags = parser.parse_args()
+    if flags.runtime:
+        isolate()
 
     spans: list[tuple[float, float]] = []
     stop = threading.Event()

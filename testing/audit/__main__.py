@@ -17,7 +17,7 @@ from testing.audit.recording import run
 from testing.audit.recording.node import StuckError
 from testing.audit.recording.options import Options
 from testing.audit.recording.phases import NAMES
-from testing.drill.client import FleetError
+from testing.drill.client import FleetError, isolate
 
 
 def _setting(text: str) -> tuple[str, str]:
@@ -69,6 +69,8 @@ def _main() -> int:
             parser.error("--prepare goes with neither --containers nor --demo-apps")
         if flags["apps"] == "containers" and (os.geteuid() or not shutil.which("umoci")):
             parser.error("--containers needs root, and the packages that docs/containers.md lists")
+        if flags["apps"] == "containers":
+            isolate()
         flags["settings"] = dict(flags["settings"])
         directory.mkdir(parents=True)
         print(f"audit: seed {flags['seed']}, record in {directory}", file=sys.stderr)

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import subprocess
+import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
@@ -14,6 +15,14 @@ from typing import Any, Literal, NamedTuple
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "lamplighter"
 # Which of a machine's processes. An edge or the store counts as an agent.
 Part = Literal["agent", "guard", "agent_and_guard", "all"]
+
+
+def isolate() -> None:
+    """Starts this script again in a network namespace of its own, as boxes with containers need."""
+    if os.environ.get("TEST_NETWORK") != str(Path("/proc/self/ns/net").readlink()):
+        subprocess.run([LAUNCHER, "--version"], check=True, stdout=subprocess.DEVNULL)  # A build may need the network.
+        isolated = str(LAUNCHER.parents[1] / "testing/isolated")
+        os.execv(isolated, [isolated, sys.executable, *sys.orig_argv[1:]])
 
 
 class FleetError(Exception):

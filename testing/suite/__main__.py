@@ -60,11 +60,14 @@ def main() -> int:
     if "wide" in chosen:
         modules |= {test.module for test in tiers.wide_classes()}
     build = pool.start(java.build(modules)) if modules else None
+    images = pool.start(needed) if (needed := tiers.images(tests)) else None
     for job in tiers.without_the_build(chosen, options.cores):
         pool.start(job)
     if starts_the_program and build and build.result().passed:
         # The launcher's first run makes the start-up cache, which no test should have to wait for.
         build = pool.start(Job("start-up-cache", ["bin/lamplighter", "--version"]))
+    if images:
+        images.result()
     if build and build.result().passed:
         for job in tiers.on_the_build(chosen, tests, options.cores):
             pool.start(job)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from xml.etree import ElementTree
 
-from testing.suite.pool import ROOT, Job
+from testing.suite.pool import ROOT, Job, isolated
 
 CLASS_PATH = "target/test-class-path"
 
@@ -29,6 +29,12 @@ class TestClass:
         if self.name.endswith("IT"):
             return "process"
         return "simulator" if self.module.name == "simulator" else "unit"
+
+    @property
+    def runs_containers(self) -> bool:
+        """A class that this misses fails when it starts such a box."""
+        source = self.source.read_text()
+        return self.tier == "process" and (".containers." in self.name or "TestImages" in source)
 
 
 def test_classes() -> list[TestClass]:
@@ -72,6 +78,7 @@ def junit(name: str, test: TestClass, arguments: Sequence[str], cores: float, *f
         f"--reports-dir=target/test-reports/{name}",
         *arguments,
     ]
+    command = isolated(command) if test.runs_containers else command
     return Job(name, command, cores, test.module, dict(_settings(test, "environmentVariables/*")))
 
 

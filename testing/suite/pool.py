@@ -34,6 +34,11 @@ class Outcome:
     log: Path
 
 
+def isolated(command: list[str]) -> list[str]:
+    """In a network namespace of its own. Only root can make one, and only root can run containers."""
+    return command if os.geteuid() else [str(ROOT / "testing/isolated"), *command]
+
+
 def _run(job: Job, logs: Path) -> Outcome:
     """Runs a job to its end. One that cannot start, or never ends, has failed."""
     log = logs / f"{job.name}.log"

@@ -1,11 +1,13 @@
 """Which jobs each tier has, and how many cores each keeps busy. journal/test-tiers.md has the measurements."""
 
+import os
+import shutil
 import sys
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from pathlib import Path
 
 from testing.suite import java
-from testing.suite.pool import ROOT, Job
+from testing.suite.pool import ROOT, Job, isolated
 
 USUAL = ["lint", "unit", "simulator", "process"]
 ALL = [*USUAL, "models", "open-bugs", "wide", "audit"]
@@ -31,6 +33,14 @@ def without_the_build(tiers: Set[str], cores: int) -> Iterator[Job]:
         yield Job("suite", [*UNITTEST, "testing.suite.test_suite", "testing.suite.test_known_issues"])
 
 
+def images(tests: Iterable[java.TestClass]) -> Job | None:
+    """Builds the tests' images ahead, since the tests that run containers can fetch no package."""
+    can_build = os.geteuid() == 0 and shutil.which("umoci") and shutil.which("apt-get")
+    if can_build and any(test.runs_containers for test in tests):
+        return Job("test-images", ["testing/containers/build", "target/test-images"])
+    return None
+
+
 def on_the_build(tiers: Set[str], tests: Mapping[java.TestClass, list[str]], cores: int) -> Iterator[Job]:
     """The other jobs, those that tend to take longest first. Each class comes with the selectors for JUnit."""
     simulated = [test for test in tests if test.tier == "simulator"]
@@ -47,7 +57,9 @@ def on_the_build(tiers: Set[str], tests: Mapping[java.TestClass, list[str]], cor
         yield Job("drill-client", [*UNITTEST, "testing.drill.test_client"])
     if "open-bugs" in tiers:
         for script in sorted(ROOT.glob("testing/open-bugs/[FGK]*.py")):
-            yield Job(script.stem, [sys.executable, "-B", str(script)], 2, variables={"PYTHONPATH": str(ROOT)})
+            yield Job(
+                script.stem, isolated([sys.executable, "-B", str(script)]), 2, variables={"PYTHONPATH": str(ROOT)}
+            )
     yield from _classes("unit", tests)
 
 

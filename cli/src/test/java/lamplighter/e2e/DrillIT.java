@@ -1,7 +1,6 @@
 package lamplighter.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.e2e.containers.TestImages;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +45,7 @@ class DrillIT {
     @Test
     @Timeout(600)
     void aPowerCutTakesABoxsContainersWithIt() throws Exception {
-        assumeTrue(Launcher.HAS_CGROUPS, "only root can run containers");
+        TestImages.assumeContainersCanRun();
         var scenario = (ObjectNode) new ObjectMapper()
                 .readTree(Path.of("../scenarios/container-smoke.json").toFile());
         scenario.put("hostnames", 4)

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import lamplighter.drill.fleet.TestNetwork;
 
 /** Starts {@code bin/lamplighter} with static keys, and with none of the developer's own settings. */
 public record Launcher(Path dir, Map<String, String> variables, List<String> machine) {
@@ -87,6 +88,7 @@ public record Launcher(Path dir, Map<String, String> variables, List<String> mac
     }
 
     private ProcessBuilder builder(String... arguments) {
+        TestNetwork.requireFor(List.of(arguments));
         var command = new ArrayList<>(List.of(System.getProperty("lamplighter.launcher")));
         command.addAll(0, machine);
         command.addAll(List.of(arguments));

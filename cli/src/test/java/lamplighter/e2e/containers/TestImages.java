@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import lamplighter.drill.fleet.TestNetwork;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.tools.Tools;
 
@@ -19,9 +20,10 @@ public final class TestImages {
         assumeTrue(System.getProperty("user.name").equals("root"), "only root can run containers");
         List.of("runc", "catatonit", "skopeo", "umoci", "slirp4netns", "nft", "ip", "busybox")
                 .forEach(Tools::find);
+        TestNetwork.require();
     }
 
-    /** Their OCI layout. Skips the test on a machine that cannot build or run them. */
+    /** Their OCI layout. Skips the test on a machine that cannot build or run them. {@code bin/test} has built it, where packages could be fetched. */
     static Path layout() {
         assumeContainersCanRun();
         Tools.find("apt-get");

@@ -39,6 +39,7 @@ public final class ContainerBoxes implements AutoCloseable {
             throw new BadInput("containers need root, and a core for each of the %d boxes; there are %d"
                     .formatted(layout.mostBoxes(), cores));
         }
+        TestNetwork.require();
     }
 
     List<String> buildCommand(List<String> apps) {

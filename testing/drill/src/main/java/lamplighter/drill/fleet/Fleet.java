@@ -83,6 +83,7 @@ public final class Fleet implements AutoCloseable {
 
     /** Lays out one more process, with one node or several boxes, and does not start it. */
     synchronized Machine add(List<NodeSpec> specs) throws IOException {
+        specs.forEach(spec -> TestNetwork.requireFor(spec.flags()));
         NodeSpec first = specs.getFirst();
         if (first.role() == Role.STORE) {
             certificate.issue(store.getAddress());
