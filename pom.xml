@@ -11,6 +11,8 @@
   <modules>
     <module>protocol</module>
     <module>volume</module>
+    <module>apps</module>
+    <module>operator</module>
     <module>testing/store</module>
     <module>stores/s3</module>
     <module>node</module>

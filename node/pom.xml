@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-operator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
       <artifactId>lamplighter-s3</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-apps</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
       <artifactId>lamplighter-node</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,6 +18,16 @@
   <dependencies>
     <dependency>
       <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-apps</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-operator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
       <artifactId>lamplighter-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

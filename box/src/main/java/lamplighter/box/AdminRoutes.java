@@ -2,13 +2,13 @@ package lamplighter.box;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.ref.WeakReference;
+import lamplighter.apps.HostedApps;
 import lamplighter.node.Meters;
 import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Members;
 import lamplighter.protocol.agent.Box;
-import lamplighter.protocol.agent.apps.HostedApps;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.beat.AppLoad;

@@ -2,6 +2,7 @@ package lamplighter.box;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import lamplighter.operator.apps.OperatorMover;
 import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppRef;
@@ -33,7 +34,7 @@ final class CatalogMover implements Mover {
 
     private Mover mover() {
         if (mover == null) {
-            mover = Mover.in(side);
+            mover = new OperatorMover(side);
         }
         return mover;
     }

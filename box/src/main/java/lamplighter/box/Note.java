@@ -1,7 +1,7 @@
 package lamplighter.box;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import lamplighter.protocol.agent.apps.RequestNote;
+import lamplighter.apps.RequestNote;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.runner.guard.ToAgent;
 

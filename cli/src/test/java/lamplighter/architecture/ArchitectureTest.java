@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The directions in which the code may depend. */
 class ArchitectureTest {
     private static final String PROTOCOL = "lamplighter.protocol..";
+    private static final String[] WITHOUT_IO = {PROTOCOL, "lamplighter.apps..", "lamplighter.operator.."};
     private static final JavaClasses SHIPPED = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("lamplighter");
@@ -25,23 +26,28 @@ class ArchitectureTest {
     @Test
     void modulesDependInwards() {
         var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : "protocol s3 node transport runner box edge store drill cli".split(" ", -1)) {
+        for (String module :
+                "protocol apps operator s3 node transport runner box edge store drill cli".split(" ", -1)) {
             modules = modules.layer(module).definedBy("lamplighter." + module + "..");
         }
         modules.whereLayer("protocol")
                 .mayNotAccessAnyLayer()
+                .whereLayer("apps")
+                .mayOnlyAccessLayers("protocol")
+                .whereLayer("operator")
+                .mayOnlyAccessLayers("protocol")
                 .whereLayer("s3")
                 .mayOnlyAccessLayers("protocol")
                 .whereLayer("node")
-                .mayOnlyAccessLayers("protocol", "s3")
+                .mayOnlyAccessLayers("protocol", "operator", "s3")
                 .whereLayer("transport")
                 .mayOnlyAccessLayers("protocol", "node")
                 .whereLayer("runner")
-                .mayOnlyAccessLayers("protocol", "s3", "node")
+                .mayOnlyAccessLayers("protocol", "apps", "s3", "node")
                 .whereLayer("box")
-                .mayOnlyAccessLayers("protocol", "s3", "node", "transport", "runner")
+                .mayOnlyAccessLayers("protocol", "apps", "operator", "s3", "node", "transport", "runner")
                 .whereLayer("edge")
-                .mayOnlyAccessLayers("protocol", "s3", "node", "transport")
+                .mayOnlyAccessLayers("protocol", "operator", "s3", "node", "transport")
                 .check(SHIPPED);
     }
 
@@ -88,7 +94,7 @@ class ArchitectureTest {
     void theProtocolHasNoFilesSocketsOrThreads() {
         noClasses()
                 .that()
-                .resideInAPackage(PROTOCOL)
+                .resideInAnyPackage(WITHOUT_IO)
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(
@@ -121,7 +127,7 @@ class ArchitectureTest {
                 "java\\.util\\.concurrent\\.Completable.*\\.(.*Async|.*Timeout|delayedExecutor)\\(.*");
         noClasses()
                 .that()
-                .resideInAPackage(PROTOCOL)
+                .resideInAnyPackage(WITHOUT_IO)
                 .should()
                 .accessTargetWhere(describe(
                         "the target uses a real clock, an unseeded generator or a shared pool",

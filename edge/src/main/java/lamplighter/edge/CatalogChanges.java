@@ -8,15 +8,15 @@ import java.util.function.IntConsumer;
 import lamplighter.edge.admin.Changes;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
+import lamplighter.operator.Orders;
+import lamplighter.operator.Progress;
+import lamplighter.operator.apps.SlotSplit;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.hosts.CatalogMaintenance;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.operator.Orders;
-import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.operator.apps.SlotSplit;
-import lamplighter.protocol.operator.hosts.Assignment;
-import lamplighter.protocol.operator.hosts.CatalogMaintenance;
-import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.state.catalog.CatalogFollower;
 
 /** The edge's writes. They have a protocol thread of their own, because compacting the catalog must not delay a route. */

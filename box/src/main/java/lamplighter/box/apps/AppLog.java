@@ -4,7 +4,7 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.time.Duration;
-import lamplighter.protocol.agent.apps.AppEvents;
+import lamplighter.apps.AppEvents;
 
 /**
  * Logs and counts what happens to a box's apps.

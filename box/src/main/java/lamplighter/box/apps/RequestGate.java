@@ -5,8 +5,8 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 
 import java.time.Duration;
 import java.util.function.Supplier;
+import lamplighter.apps.HostedApps;
 import lamplighter.protocol.agent.Gate;
-import lamplighter.protocol.agent.apps.HostedApps;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.link.Refusal;

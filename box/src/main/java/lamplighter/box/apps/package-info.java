@@ -1,5 +1,5 @@
 /**
- * The sockets behind {@link lamplighter.protocol.agent.apps}: requests from edges, connections to apps, and the state
+ * The sockets behind {@link lamplighter.apps}: requests from edges, connections to apps, and the state
  * API. All of it runs on the box's one traffic thread.
  */
 package lamplighter.box.apps;

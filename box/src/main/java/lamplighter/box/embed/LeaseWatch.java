@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import lamplighter.protocol.agent.apps.AppGuard;
+import lamplighter.apps.AppGuard;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;

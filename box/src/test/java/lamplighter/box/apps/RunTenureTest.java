@@ -3,7 +3,7 @@ package lamplighter.box.apps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
 import org.junit.jupiter.api.Test;
 

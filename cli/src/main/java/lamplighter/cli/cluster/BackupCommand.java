@@ -3,8 +3,8 @@ package lamplighter.cli.cluster;
 import java.nio.file.Path;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
-import lamplighter.protocol.operator.backup.Backup;
-import lamplighter.protocol.operator.migration.OldBackup;
+import lamplighter.operator.backup.Backup;
+import lamplighter.operator.migration.OldBackup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -12,7 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.stream.Stream;
 import lamplighter.node.DurableFiles;
-import lamplighter.protocol.operator.backup.Archive;
+import lamplighter.operator.backup.Archive;
 
 /** A backup's files in a folder. They hold the apps' state, so only their owner may read them. */
 final class FolderArchive implements Archive {

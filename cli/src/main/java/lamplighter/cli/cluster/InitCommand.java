@@ -3,7 +3,7 @@ package lamplighter.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import lamplighter.cli.common.Converters;
-import lamplighter.protocol.operator.fleet.Init;
+import lamplighter.operator.fleet.Init;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Settings;

@@ -1,6 +1,6 @@
 package lamplighter.cli.cluster;
 
-import lamplighter.protocol.operator.recovery.Recovery;
+import lamplighter.operator.recovery.Recovery;
 import picocli.CommandLine.Command;
 
 @Command(

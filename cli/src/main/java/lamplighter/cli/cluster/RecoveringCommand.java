@@ -1,9 +1,9 @@
 package lamplighter.cli.cluster;
 
 import lamplighter.cli.common.Words;
-import lamplighter.protocol.operator.recovery.LostApps;
-import lamplighter.protocol.operator.recovery.Recovery;
-import lamplighter.protocol.operator.recovery.RiderPolicy;
+import lamplighter.operator.recovery.LostApps;
+import lamplighter.operator.recovery.Recovery;
+import lamplighter.operator.recovery.RiderPolicy;
 import picocli.CommandLine.Option;
 
 /** A command that fences the whole fleet and starts it afresh. */

@@ -2,9 +2,9 @@ package lamplighter.cli.cluster;
 
 import java.nio.file.Path;
 import lamplighter.cli.common.Words;
-import lamplighter.protocol.operator.backup.Archive;
-import lamplighter.protocol.operator.backup.LostStateRestore;
-import lamplighter.protocol.operator.backup.Restore;
+import lamplighter.operator.backup.Archive;
+import lamplighter.operator.backup.LostStateRestore;
+import lamplighter.operator.backup.Restore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -4,7 +4,7 @@ import java.io.Console;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.operator.Progress;
+import lamplighter.operator.Progress;
 
 /**
  * Shows progress on standard error, once the work has taken long enough to need it. On a terminal it redraws one line;

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.operations.FleetJson;
-import lamplighter.protocol.operator.fleet.BoxIncarnation;
-import lamplighter.protocol.operator.fleet.Confirmation;
+import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.fleet.Confirmation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

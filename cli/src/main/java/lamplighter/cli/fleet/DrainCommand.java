@@ -2,9 +2,9 @@ package lamplighter.cli.fleet;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.fleet.DrainTarget;
+import lamplighter.operator.fleet.Draining;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.fleet.DrainTarget;
-import lamplighter.protocol.operator.fleet.Draining;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

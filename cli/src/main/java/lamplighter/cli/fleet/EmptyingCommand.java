@@ -6,8 +6,8 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
 import lamplighter.node.operations.FleetJson;
+import lamplighter.operator.fleet.DrainTarget;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.fleet.DrainTarget;
 import picocli.CommandLine.Option;
 
 /** What {@code drain} and {@code evict} share. */

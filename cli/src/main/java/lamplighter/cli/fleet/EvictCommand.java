@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.cli.common.Converters;
+import lamplighter.operator.fleet.DrainTarget;
+import lamplighter.operator.fleet.Draining;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.fleet.DrainTarget;
-import lamplighter.protocol.operator.fleet.Draining;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

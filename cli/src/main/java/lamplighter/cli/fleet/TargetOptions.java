@@ -2,7 +2,7 @@ package lamplighter.cli.fleet;
 
 import java.util.List;
 import lamplighter.cli.common.Converters;
-import lamplighter.protocol.operator.fleet.DrainTarget;
+import lamplighter.operator.fleet.DrainTarget;
 import lamplighter.protocol.state.cluster.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

@@ -2,8 +2,8 @@ package lamplighter.cli.fleet;
 
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.operations.FleetJson;
-import lamplighter.protocol.operator.fleet.DrainTarget;
-import lamplighter.protocol.operator.fleet.Draining;
+import lamplighter.operator.fleet.DrainTarget;
+import lamplighter.operator.fleet.Draining;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

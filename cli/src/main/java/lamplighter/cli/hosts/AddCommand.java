@@ -2,8 +2,8 @@ package lamplighter.cli.hosts;
 
 import java.util.List;
 import lamplighter.cli.common.Converters;
-import lamplighter.protocol.operator.hosts.Assignment;
-import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.state.catalog.Hostname;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -5,9 +5,9 @@ import java.util.List;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.hosts.Assignment;
-import lamplighter.protocol.operator.hosts.HostChanges;
-import lamplighter.protocol.operator.hosts.Permits;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
 import picocli.CommandLine.Option;
 
 /** What {@code hosts add} and {@code hosts import} share. */

@@ -5,7 +5,7 @@ import java.util.List;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.recovery.LostApps;
+import lamplighter.operator.recovery.LostApps;
 import lamplighter.protocol.state.catalog.AppName;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -3,7 +3,7 @@ package lamplighter.cli.hosts;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.AppDefinitions;
 
 /** What the commands that change an app's definition share. */
 abstract class DefiningCommand extends AppCommand {

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import lamplighter.node.Durations;
-import lamplighter.protocol.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.AppDefinitions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

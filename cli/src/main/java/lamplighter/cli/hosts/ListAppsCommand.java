@@ -5,7 +5,7 @@ import java.util.List;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.status.Listing;
+import lamplighter.operator.status.Listing;
 import lamplighter.protocol.state.catalog.AppRow;
 import picocli.CommandLine.Command;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
-import lamplighter.protocol.operator.status.Listing;
+import lamplighter.operator.status.Listing;
 import lamplighter.protocol.state.roster.Member;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

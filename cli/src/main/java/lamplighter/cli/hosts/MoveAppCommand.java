@@ -4,7 +4,7 @@ import java.time.Duration;
 import lamplighter.cli.common.Converters;
 import lamplighter.node.Durations;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.apps.AppMove;
+import lamplighter.operator.apps.AppMove;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

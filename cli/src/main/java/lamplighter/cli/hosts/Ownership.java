@@ -2,9 +2,9 @@ package lamplighter.cli.hosts;
 
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
+import lamplighter.operator.status.AppReport;
+import lamplighter.operator.status.SlotStatus;
 import lamplighter.protocol.kernel.time.StoreTime;
-import lamplighter.protocol.operator.status.AppReport;
-import lamplighter.protocol.operator.status.SlotStatus;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.roster.Member;

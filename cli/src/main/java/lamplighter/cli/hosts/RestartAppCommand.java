@@ -3,7 +3,7 @@ package lamplighter.cli.hosts;
 import java.time.Duration;
 import lamplighter.node.Durations;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.apps.AppRestart;
+import lamplighter.operator.apps.AppRestart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

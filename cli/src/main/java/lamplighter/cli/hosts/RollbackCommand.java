@@ -2,7 +2,7 @@ package lamplighter.cli.hosts;
 
 import java.time.Duration;
 import lamplighter.node.Durations;
-import lamplighter.protocol.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.AppDefinitions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -3,7 +3,7 @@ package lamplighter.cli.hosts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import lamplighter.protocol.operator.status.AppReport;
+import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

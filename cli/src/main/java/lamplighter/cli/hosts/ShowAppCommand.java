@@ -5,7 +5,7 @@ import java.util.List;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.status.AppReport;
+import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.catalog.HostRow;

@@ -4,7 +4,7 @@ import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.status.AppReport;
+import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.state.catalog.HostRow;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

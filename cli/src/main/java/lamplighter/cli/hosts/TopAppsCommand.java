@@ -7,7 +7,7 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
-import lamplighter.protocol.operator.status.Traffic;
+import lamplighter.operator.status.Traffic;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.List;
-import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.catalog.Hostname;
 import net.jqwik.api.Arbitraries;

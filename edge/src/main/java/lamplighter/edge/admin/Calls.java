@@ -10,8 +10,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
+import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.calls.Futures;
-import lamplighter.protocol.operator.OperatorException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the API's calls that need the bucket, a bounded number at once, and turns their failures into statuses. */

@@ -5,8 +5,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
-import lamplighter.protocol.operator.hosts.Assignment;
-import lamplighter.protocol.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.hosts.HostChanges;
 
 /**
  * Changes to the catalog, for any thread. A future fails as those of {@link HostChanges} do. Each {@linkplain HostChanges#givenAt dates} from its

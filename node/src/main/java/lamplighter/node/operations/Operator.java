@@ -1,10 +1,10 @@
 package lamplighter.node.operations;
 
 import lamplighter.node.secrets.SealingKey;
+import lamplighter.operator.Progress;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.operator.apps.AppDefinitions;
-import lamplighter.protocol.operator.hosts.HostChanges;
 
 /** What an operation runs with, on the context's thread. An edge has one {@link HostChanges}, so its calls share writes. */
 public record Operator(Context context, HostChanges changes, Progress progress) {

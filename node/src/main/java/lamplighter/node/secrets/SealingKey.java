@@ -12,7 +12,7 @@ import java.nio.channels.Channels;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.List;
-import lamplighter.protocol.operator.OperatorException;
+import lamplighter.operator.OperatorException;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.KeyId;
 import lamplighter.protocol.state.roster.Member;

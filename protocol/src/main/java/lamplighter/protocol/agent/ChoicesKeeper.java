@@ -9,12 +9,12 @@ import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
-import lamplighter.protocol.operator.RosterChoices;
-import lamplighter.protocol.operator.SpareCopy;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.RosterChoices;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.state.roster.RosterHistory;
+import lamplighter.protocol.state.roster.SpareCopy;
 import lamplighter.protocol.state.roster.Testimony;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import lamplighter.protocol.agent.apps.RunUsage;
+import lamplighter.apps.RunUsage;
 import lamplighter.runner.cgroups.Accounts;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.linux.Counters;

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import lamplighter.protocol.agent.apps.RunUsage;
+import lamplighter.apps.RunUsage;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.cgroups.MachineLimits;

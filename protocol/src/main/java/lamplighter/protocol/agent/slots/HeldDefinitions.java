@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
@@ -56,7 +55,7 @@ final class HeldDefinitions {
     private record Announced(Order.Define by, Served edit, Constraint from, LocalTick at) {}
 
     /** A deploy has given its move up by then. */
-    private static final Duration LONGEST_MOVE = Orders.USUAL_LIMIT.multipliedBy(2);
+    private static final Duration LONGEST_MOVE = Order.USUAL_LIMIT.multipliedBy(2);
 
     private static final Duration PIN_POLL = Duration.ofMillis(20);
 

@@ -2,6 +2,7 @@ package lamplighter.protocol.state.binding;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedSet;
 import lamplighter.protocol.state.app.AppId;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Order.Adopt.class)
 })
 public sealed interface Order {
+    /** How long an operator waits for an order: longer than an orphan may take to be rebound. */
+    Duration USUAL_LIMIT = Duration.ofSeconds(90);
+
     /** Edges tell no owner of a change that concerns more slots than this. Its operator touches the roster at once. */
     int MOST_SLOTS_HINTED = 64;
 

@@ -17,11 +17,10 @@ import java.util.stream.Stream;
  * A rule broken on purpose, as a file of {@code testing/simulator/planted}: a comment, then {@code file:}, {@code checker:},
  * {@code replace:} and {@code with:}. It only ever touches a copy of the source.
  *
- * @param file below the protocol's package
+ * @param file the module, and then the path below its package, as in {@code protocol/agent/Box.java}
  * @param checker the one that must catch it
  */
 public record PlantedBug(String name, String file, String checker, String original, String replacement) {
-    private static final String SOURCES = "protocol/src/main/java/lamplighter/protocol";
     private static final Pattern FORMAT =
             Pattern.compile("(?s).*?^file: (\\S+)\nchecker: (\\S+)\nreplace: (.+?)\nwith: (.*)", Pattern.MULTILINE);
 
@@ -55,7 +54,9 @@ public record PlantedBug(String name, String file, String checker, String origin
 
     /** The file's source with the bug in it. White space need not match, so the formatter cannot uproot a bug. */
     private String plantedIn(Path checkout) throws IOException {
-        String source = Files.readString(checkout.resolve(SOURCES).resolve(file));
+        String module = file.substring(0, file.indexOf('/'));
+        String source = Files.readString(
+                checkout.resolve(module).resolve("src/main/java/lamplighter").resolve(file));
         Matcher place = Pattern.compile(original.chars()
                         .filter(c -> !Character.isWhitespace(c))
                         .mapToObj(c -> Pattern.quote(Character.toString(c)))

@@ -1,7 +1,7 @@
 package lamplighter.simulator.check;
 
 import java.util.List;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.SimulatedFleet;

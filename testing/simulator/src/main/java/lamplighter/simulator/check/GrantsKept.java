@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;

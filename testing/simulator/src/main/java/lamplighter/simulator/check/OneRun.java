@@ -3,7 +3,7 @@ package lamplighter.simulator.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;

@@ -1,6 +1,6 @@
 package lamplighter.simulator.check;
 
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.AppState;
 import lamplighter.simulator.fleet.SimulatedFleet;

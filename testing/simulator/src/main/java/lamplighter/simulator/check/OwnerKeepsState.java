@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.state.app.AppId;

@@ -1,6 +1,6 @@
 package lamplighter.simulator.check;
 
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.Versions;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package lamplighter.simulator.check;
 
 import java.time.Duration;
 import java.util.List;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.simulator.fleet.Agent;

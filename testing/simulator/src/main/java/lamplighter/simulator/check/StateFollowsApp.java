@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.Binding;

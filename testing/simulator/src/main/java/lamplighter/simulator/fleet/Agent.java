@@ -2,11 +2,11 @@ package lamplighter.simulator.fleet;
 
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.apps.HostedApps;
+import lamplighter.operator.apps.OperatorMover;
 import lamplighter.protocol.agent.Box;
 import lamplighter.protocol.agent.Surroundings;
-import lamplighter.protocol.agent.apps.HostedApps;
 import lamplighter.protocol.agent.lease.OwnSeal;
-import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.cluster.Profile;
@@ -49,7 +49,11 @@ public final class Agent {
                 context,
                 profile,
                 new Surroundings(
-                        hosted, machine.memory, new PageMap(), Mover.in(context), new ModelSigner(profile.key())));
+                        hosted,
+                        machine.memory,
+                        new PageMap(),
+                        new OperatorMover(context),
+                        new ModelSigner(profile.key())));
     }
 
     void replaceBox(Box next) {

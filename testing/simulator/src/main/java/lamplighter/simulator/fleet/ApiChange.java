@@ -2,8 +2,8 @@ package lamplighter.simulator.fleet;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.hosts.HostChanges;
 
 /** A change that either a command or an edge can make. */
 public sealed interface ApiChange permits HostCommand, DefinitionCommand {

@@ -3,7 +3,7 @@ package lamplighter.simulator.fleet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import lamplighter.protocol.operator.backup.Archive;
+import lamplighter.operator.backup.Archive;
 
 /** Where an operator keeps one backup. */
 public final class BackupFolder implements Archive {

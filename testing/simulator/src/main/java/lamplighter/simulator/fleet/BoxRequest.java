@@ -1,9 +1,9 @@
 package lamplighter.simulator.fleet;
 
 import java.time.Duration;
+import lamplighter.apps.AppHost;
+import lamplighter.apps.AppRequest;
 import lamplighter.protocol.agent.Gate;
-import lamplighter.protocol.agent.apps.AppHost;
-import lamplighter.protocol.agent.apps.AppRequest;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.Refusal;

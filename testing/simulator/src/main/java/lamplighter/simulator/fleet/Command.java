@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.OperatorException;
 import lamplighter.simulator.kernel.VirtualProcess;
 import org.jspecify.annotations.Nullable;
 

@@ -6,10 +6,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.Sealer;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.apps.AppDefinitions;
-import lamplighter.protocol.operator.apps.Sealer;
-import lamplighter.protocol.operator.hosts.HostChanges;
 
 /** A change to an app's definition, as it was asked for. */
 public record DefinitionCommand(Verb verb, String app, SortedMap<String, String> keys) implements ApiChange {

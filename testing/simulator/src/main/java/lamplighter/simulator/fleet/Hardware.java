@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
-import lamplighter.protocol.agent.apps.Machine;
-import lamplighter.protocol.agent.apps.RunUsage;
+import lamplighter.apps.Machine;
+import lamplighter.apps.RunUsage;
 import lamplighter.simulator.kernel.Timeline;
 
 /**

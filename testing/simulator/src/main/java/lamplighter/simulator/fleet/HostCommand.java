@@ -7,11 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import lamplighter.operator.Progress;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.operator.Progress;
-import lamplighter.protocol.operator.hosts.Assignment;
-import lamplighter.protocol.operator.hosts.HostChanges;
-import lamplighter.protocol.operator.hosts.Permits;
 import lamplighter.protocol.state.catalog.HostRow;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package lamplighter.simulator.fleet;
 
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Event;

@@ -1,7 +1,7 @@
 package lamplighter.simulator.fleet;
 
 import java.util.Arrays;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Event;

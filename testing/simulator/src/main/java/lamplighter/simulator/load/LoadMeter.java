@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.simulator.fleet.Agent;

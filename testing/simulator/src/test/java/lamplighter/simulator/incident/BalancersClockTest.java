@@ -3,11 +3,11 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import lamplighter.operator.status.BoxReport;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.time.Spans;
-import lamplighter.protocol.operator.status.BoxReport;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;

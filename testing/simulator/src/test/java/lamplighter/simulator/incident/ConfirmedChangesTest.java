@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.simulator.fleet.Answer;

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import lamplighter.protocol.agent.apps.RunTenure;
+import lamplighter.apps.RunTenure;
+import lamplighter.operator.Orders;
+import lamplighter.operator.apps.ClassMove;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Event;
-import lamplighter.protocol.operator.Orders;
-import lamplighter.protocol.operator.apps.ClassMove;
-import lamplighter.protocol.operator.hosts.HostChanges;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -265,7 +265,7 @@ class FailedDeployTest extends Incident {
         AppRow app = history.catalog().app(SHOP);
         var announcement = new Order.Define(app.id(), "killed", true);
         complete(fleet.operator()
-                .run("announce", context -> new Orders(context).give(app.slot(), announcement, Orders.USUAL_LIMIT)));
+                .run("announce", context -> new Orders(context).give(app.slot(), announcement, Order.USUAL_LIMIT)));
     }
 
     private void visit(int hostnames) {

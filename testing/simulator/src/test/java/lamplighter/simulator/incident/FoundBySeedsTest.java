@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
-import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.simulator.check.IncarnationHistory;

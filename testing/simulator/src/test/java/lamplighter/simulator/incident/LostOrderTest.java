@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Supplier;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
-import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
-import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;

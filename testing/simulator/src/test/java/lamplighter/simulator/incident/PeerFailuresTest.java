@@ -3,8 +3,8 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
-import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;

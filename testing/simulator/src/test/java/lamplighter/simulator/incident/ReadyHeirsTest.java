@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import lamplighter.protocol.agent.apps.RunTenure;
-import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.apps.RunTenure;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;

@@ -8,11 +8,11 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lamplighter.operator.Orders;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
 import lamplighter.protocol.kernel.bucket.Failure;
-import lamplighter.protocol.operator.Orders;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -342,7 +342,7 @@ class ReleaseThroughTheBeatTest extends Incident {
                 .run(
                         "hand over",
                         context ->
-                                new Orders(context).give(app.slot(), new Order.HandOver(app.id()), Orders.USUAL_LIMIT));
+                                new Orders(context).give(app.slot(), new Order.HandOver(app.id()), Order.USUAL_LIMIT));
 
         assertThat(runUntilShopLeaves(stuck)).isLessThan(60);
         assertThat(count(Event.DISOWNED)).isPositive();

@@ -3,8 +3,8 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.Gate;
-import lamplighter.protocol.agent.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.app.Route;

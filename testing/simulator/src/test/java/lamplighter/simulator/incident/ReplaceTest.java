@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import lamplighter.protocol.operator.hosts.Assignment;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.simulator.fleet.Answer;
 import org.junit.jupiter.api.Test;
 

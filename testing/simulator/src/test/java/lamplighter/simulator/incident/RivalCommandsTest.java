@@ -3,8 +3,8 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Json;
-import lamplighter.protocol.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.simulator.fleet.Command;
 import org.junit.jupiter.api.Test;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.hosts.Permits;
 import lamplighter.protocol.agent.SavedBox;
 import lamplighter.protocol.kernel.Event;
-import lamplighter.protocol.operator.hosts.Assignment;
-import lamplighter.protocol.operator.hosts.Permits;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;

@@ -1,0 +1,26 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+
+/** Hears what happens to a box's apps, for its log and its metrics. */
+public interface AppEvents {
+    default void woke(String app, long generation, Duration took) {}
+
+    default void fellAsleep(String app, String why) {}
+
+    /** It is put to sleep, to make room. */
+    default void gaveWay(String app) {}
+
+    /** @param pause for which it will not be started */
+    default void failed(String app, String why, Duration pause) {}
+
+    default void hung() {}
+
+    default void prepared(String app, Duration took) {}
+
+    default void notPrepared(String app, String why) {}
+
+    default void slotHandedOver() {}
+
+    default void slotLost() {}
+}

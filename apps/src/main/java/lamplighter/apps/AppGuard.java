@@ -1,0 +1,44 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import lamplighter.protocol.kernel.time.LocalTick;
+
+/** What keeps a box's apps from running past its lease, even while the agent does not run (rule 7). */
+public interface AppGuard {
+    /** For apps that execute nothing between requests, which the gate alone stops. */
+    AppGuard NONE = new AppGuard() {
+        @Override
+        public void leaseExtended(String incarnation, LocalTick until) {}
+
+        @Override
+        public void setLapsed(boolean lapsed) {}
+
+        @Override
+        public void leaseGivenUp() {}
+    };
+
+    /** As {@link lamplighter.protocol.agent.slots.Apps#leaseExtended}, on the protocol thread. */
+    void leaseExtended(String incarnation, LocalTick until);
+
+    /** As {@link lamplighter.protocol.agent.slots.Apps#leaseLasts}, on the protocol thread. */
+    default void leaseLasts(Duration length) {}
+
+    /** As {@link lamplighter.protocol.agent.slots.Apps#closingLead}, on the protocol thread. */
+    default Duration closingLead() {
+        return Duration.ZERO;
+    }
+
+    /** From any thread. */
+    void setLapsed(boolean lapsed);
+
+    /** The incarnation is over, and its apps are gone. */
+    void leaseGivenUp();
+
+    /** Whether it has stopped the apps, which it may do before it is told of a lapse. */
+    default boolean isFrozen() {
+        return false;
+    }
+
+    /** The listener runs on the traffic thread. */
+    default void whenFrozenChanges(Runnable listener) {}
+}

@@ -1,0 +1,96 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.cluster.Profile;
+import org.jspecify.annotations.Nullable;
+
+/** What the apps of one box share that is not handed in with their {@link AppHost}. */
+final class BoxContext {
+    private static final int FOOTPRINTS_KEPT = 4096;
+    private static final Duration STUCK_COMMIT = Duration.ofSeconds(2);
+
+    final AppHost host;
+    final AppTimeouts timeouts;
+    final HeldReplies replies;
+
+    volatile @Nullable Profile profile;
+
+    /** While the lease has lapsed, nothing starts. */
+    boolean lapsed;
+
+    /** Nor does anything once the agent has handed the apps to another. */
+    boolean retired;
+
+    /** After a pause, a start that was queued can have its turn before anything has noticed the lapse. */
+    volatile @Nullable LocalTick leaseEnd;
+
+    /** Of apps that are here, were, or may come. The one that was asked for last comes last. */
+    private final SequencedMap<AppId, Footprint> footprints = new LinkedHashMap<>(16, 0.75f, true);
+
+    BoxContext(AppHost host, AppTimeouts timeouts) {
+        this.host = host;
+        this.timeouts = timeouts;
+        replies = new HeldReplies(host.traffic());
+    }
+
+    boolean leaseRuns() {
+        LocalTick end = leaseEnd;
+        return !lapsed && !retired && (end == null || host.traffic().now().isBefore(end));
+    }
+
+    /** Whether the app can finish no request just now, through no fault of its own: it is frozen, or waits for the bucket. */
+    boolean holdsUp(AppTenure app) {
+        return !leaseRuns() || app.isStuckSaving(STUCK_COMMIT);
+    }
+
+    Footprint footprintOf(AppRef app) {
+        Footprint footprint = footprints.computeIfAbsent(app.id(), _ -> new Footprint());
+        if (footprints.size() > FOOTPRINTS_KEPT) {
+            footprints.pollFirstEntry();
+        }
+        return footprint;
+    }
+
+    List<SavedApp.Size> sizes() {
+        return footprints.entrySet().stream()
+                .map(app -> app.getValue().save(app.getKey()))
+                .filter(size -> size.neededBytes() > 0)
+                .toList();
+    }
+
+    void restore(SavedApp.Size size) {
+        footprints.computeIfAbsent(size.app(), _ -> new Footprint()).restore(size);
+    }
+
+    Habits habitsOf(Definition definition) {
+        return Habits.of(definition, host.defaults(), timeouts.idle());
+    }
+
+    /** Why an app of that definition may not run on this box, or null if it may. */
+    @Nullable
+    String objectionTo(Definition definition) {
+        Profile box = profile;
+        if (box == null || definition.keys().isEmpty()) {
+            return null;
+        }
+        Constraint constraint = definition.constraint();
+        if (box.meets(constraint)) {
+            return null;
+        }
+        return constraint.labels().entrySet().stream()
+                .filter(label -> !box.labels().entrySet().contains(label))
+                .findFirst()
+                .map(label -> "it requires the label %s, which box %s lacks".formatted(label, box.box()))
+                .orElse("it may run only in pool %s, and box %s is in %s"
+                        .formatted(String.join(" or ", constraint.pools()), box.box(), box.pool()));
+    }
+}

@@ -1,0 +1,82 @@
+package lamplighter.apps;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.state.app.Definition;
+
+/**
+ * One deploy: it fetches the image while the old version serves, ends the old run at a quiet moment, and tries the new one.
+ * The app itself goes back if that does not become ready. An app's deploys take turns.
+ */
+final class Deployment {
+    private final BoxContext box;
+    private final SlotApps slot;
+    private final AppTenure tenure;
+    private final AppUsage usage;
+    private final UnaryOperator<String> buildToTry;
+    private final Consumer<Optional<DeployFailure>> outcome;
+
+    /** Pinned once its image has been fetched, so that its trial asks no registry. */
+    private Definition next;
+
+    Deployment(
+            BoxContext box,
+            SlotApps slot,
+            AppTenure tenure,
+            AppUsage usage,
+            Definition next,
+            UnaryOperator<String> buildToTry,
+            Consumer<Optional<DeployFailure>> outcome) {
+        this.box = box;
+        this.slot = slot;
+        this.tenure = tenure;
+        this.usage = usage;
+        this.next = next;
+        this.buildToTry = buildToTry;
+        this.outcome = outcome;
+    }
+
+    void begin() {
+        String objection = box.objectionTo(next);
+        Preparer preparer = box.host.preparer();
+        if (objection != null || usage.app.runs(next)) {
+            end(Optional.ofNullable(objection).map(DeployFailure::ofBox));
+        } else if (preparer == null || next.image().isEmpty()) {
+            changeOver();
+        } else {
+            preparer.fetchForDeploy(
+                    tenure.app(), next, digest -> next = next.pinnedTo(buildToTry.apply(digest)), failure -> {
+                        if (failure.isPresent()) {
+                            end(failure.map(DeployFailure::ofBox));
+                        } else {
+                            changeOver();
+                        }
+                    });
+        }
+    }
+
+    private void changeOver() {
+        if (!tenure.isOpen() || slot.isLeaving()) {
+            return;
+        }
+        if (usage.app.isReturning()) { // Those who waited through one start are served before another.
+            box.host.traffic().after(Start.SAMPLE_GAP, this::changeOver);
+        } else {
+            slot.atQuietMoment(tenure, () -> {
+                usage.app.tryOut(next, this::end);
+                usage.app.stopThen(() -> {});
+            });
+        }
+    }
+
+    private void end(Optional<DeployFailure> failure) {
+        outcome.accept(failure);
+        box.host.traffic().execute(() -> {
+            usage.deploys.remove();
+            Optional.ofNullable(usage.deploys.peek()).ifPresent(Deployment::begin);
+        });
+    }
+}

@@ -1,0 +1,109 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.kernel.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a hung run from a slow one (rule 15). A run is hung when, for the whole timeout, it has answered nothing though
+ * it had two requests or more, and one of them has been given up.
+ *
+ * <p>An app that serves only long polls looks the same. So half way through, the box sends {@code GET /} itself, and
+ * any answer but 502 clears the app. One long job alone on a server with one thread is never judged.
+ */
+final class HangDetector {
+    private static final int BAD_GATEWAY = 502;
+    private static final int LEAST_UNANSWERED = 2;
+    private static final int LOOKS_PER_TIMEOUT = 12;
+
+    private final AppRun run;
+    private final Duration timeout;
+    private final Scheduler traffic;
+    private final BooleanSupplier mayBeReplying;
+    private final Runnable hung;
+    private int unanswered;
+    private boolean givenUp;
+    private LocalTick silentSince = LocalTick.LONG_AGO;
+    private @Nullable AppRequest latest;
+    private @Nullable Timer probe;
+    private boolean probeUnanswered;
+    private @Nullable Timer nextLook;
+
+    /**
+     * @param timeout zero never to judge
+     * @param mayBeReplying whether it has a reply under way whose pieces this agent does not see
+     */
+    HangDetector(AppRun run, Duration timeout, Scheduler traffic, BooleanSupplier mayBeReplying, Runnable hung) {
+        this.mayBeReplying = mayBeReplying;
+        this.run = run;
+        this.timeout = timeout;
+        this.traffic = traffic;
+        this.hung = hung;
+    }
+
+    void asked(AppRequest request) {
+        latest = request;
+        if (unanswered++ == 0) {
+            silentSince = request.since();
+            if (nextLook == null && timeout.isPositive()) {
+                lookLater();
+            }
+        }
+    }
+
+    /** A request ended with no reply. */
+    void givenUp() {
+        givenUp = unanswered > 0;
+    }
+
+    /** The run has shown life, or has had no chance to. */
+    void clear() {
+        unanswered = 0;
+        givenUp = false;
+        latest = null;
+        probeUnanswered = false;
+        if (probe != null) {
+            probe.cancel();
+            probe = null;
+        }
+    }
+
+    /** For how long it has been silent, once the box's own request has gone unanswered too. */
+    @Nullable
+    Duration suspectFor() {
+        return probeUnanswered ? traffic.now().since(silentSince) : null;
+    }
+
+    private void lookLater() {
+        nextLook = traffic.after(timeout.dividedBy(LOOKS_PER_TIMEOUT), this::look);
+    }
+
+    private void look() {
+        nextLook = null;
+        if (latest == null) {
+            return;
+        }
+        Duration silent = traffic.now().since(silentSince);
+        if (!latest.isAllowed() || mayBeReplying.getAsBoolean()) {
+            clear();
+            return;
+        } else if (probe != null) {
+            probeUnanswered = true;
+        } else if (unanswered >= LEAST_UNANSWERED && silent.compareTo(Spans.times(timeout, 0.5)) >= 0) {
+            probe = run.probe("/", latest, status -> {
+                if (status > 0 && status != BAD_GATEWAY) {
+                    clear();
+                }
+            });
+        }
+        if (givenUp && suspectFor() != null && silent.compareTo(timeout) >= 0) {
+            hung.run();
+        } else {
+            lookLater();
+        }
+    }
+}

@@ -1,0 +1,457 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.routing.RoutedRequest;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.beat.AppLoad;
+import lamplighter.protocol.state.link.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The apps of one tenure, and the requests that they have in flight. An app without requests goes to sleep: after the
+ * idle timeout, or at once in a handover. The slot is vacated only when every app is confirmed asleep (rule 9).
+ */
+final class SlotApps {
+    private static final Duration CUT_TICK = Duration.ofMillis(10);
+
+    private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
+
+    /** An app serves again if its move has not followed its quiet moment by then. The mover may have died. */
+    private static final Duration LULL_LASTS = Duration.ofSeconds(4);
+
+    private final Tenure tenure;
+    private final BoxContext box;
+    private final AppTimeouts timeouts;
+    private final Scheduler scheduler;
+    private final Map<AppTenure, AppUsage> apps = new LinkedHashMap<>();
+    private final CompletableFuture<Void> vacated = new CompletableFuture<>();
+
+    /** The handover's, and one for each restart or lull. */
+    private final List<QuietMoment> waits = new ArrayList<>(0);
+
+    /** Those of the waits that have found a quiet moment for an app's move to another slot. */
+    private final Map<AppTenure, QuietMoment> lulls = new LinkedHashMap<>();
+
+    private final Set<AppRequest> held = new LinkedHashSet<>();
+    private @Nullable QuietMoment handover;
+    private Timer headStart = Timer.NONE;
+    private boolean leaving;
+    private volatile int awake;
+
+    SlotApps(Tenure tenure, BoxContext box) {
+        this.tenure = tenure;
+        this.box = box;
+        timeouts = box.timeouts;
+        scheduler = box.host.traffic();
+    }
+
+    Tenure tenure() {
+        return tenure;
+    }
+
+    /** Any thread may ask. */
+    int appsAwake() {
+        return awake;
+    }
+
+    /** @param mustWait what {@link #isHeld} said of it */
+    void serve(AppRequest request, boolean mustWait) {
+        AppUsage usage = enter(request);
+        if (!mustWait) {
+            usage.app.serve(request);
+        } else {
+            held.add(request);
+            scheduler.after(RoutedRequest.HELD_AT_A_BOX, () -> {
+                if (held.contains(request)) {
+                    request.turnAway(Refusal.MOVING);
+                }
+            });
+            request.whenEnded(() -> held.remove(request));
+        }
+    }
+
+    private AppUsage enter(AppRequest request) {
+        AppUsage usage = usageOf(request.tenure());
+        usage.add(request);
+        request.enter(usage.app, box.replies);
+        request.whenEnded(() -> {
+            usage.remove(request);
+            waits.forEach(wait -> wait.noteEnded(request));
+            if (leaving && usage.requests.isEmpty()) {
+                usage.app.stop();
+                review();
+            }
+        });
+        return usage;
+    }
+
+    Stream<SavedApp> save(CarriedRequests carried) {
+        return apps.values().stream().filter(usage -> usage.app.isAwake()).map(usage -> usage.app.save(carried));
+    }
+
+    void restore(AppTenure app, SavedApp saved, Function<SavedApp.Request, AppRequest> standIns) {
+        WatchedRun run = usageOf(app).app.restore(saved);
+        for (SavedApp.Request carried : saved.requests()) {
+            AppRequest request = standIns.apply(carried);
+            enter(request);
+            run.inherit(request, carried.since());
+        }
+    }
+
+    /** Those that {@link #save} leaves out, since they belong to no run. */
+    List<AppRequest> outlasting() {
+        return requests(AppRequest::outlastsItsRun);
+    }
+
+    void restoreOutlasting(AppRequest standIn, LocalTick since) {
+        enter(standIn);
+        standIn.handToApp(since);
+        standIn.noteRunIsGone();
+    }
+
+    Stream<SavedApp.Owed> saveOwed() {
+        return apps.entrySet().stream()
+                .filter(entry -> entry.getValue().app.isOwedARun())
+                .map(entry ->
+                        new SavedApp.Owed(tenure.slot(), entry.getKey().app().id()));
+    }
+
+    void restoreOwed(AppTenure app) {
+        usageOf(app).app.inheritOwedRun();
+    }
+
+    /** The agent has handed over. What no app has seen goes back to its edge, and from there to the next agent. */
+    void passOn() {
+        Set<AppRequest> staying = new HashSet<>(outlasting());
+        apps.values().forEach(usage -> staying.addAll(usage.app.retire()));
+        requests(request -> !staying.contains(request)).forEach(request -> request.turnAway(Refusal.MOVING));
+    }
+
+    private AppUsage usageOf(AppTenure app) {
+        return apps.computeIfAbsent(app, _ -> new AppUsage(new App(box, app, this::review), scheduler));
+    }
+
+    /** Tends each app, forgets those that have long been asleep, and reports on those that take room or are in trouble. */
+    void survey(Consumer<AppLoad> takingRoom, Consumer<AppLoad> others) {
+        LocalTick now = scheduler.now();
+        new LinkedHashMap<>(apps).forEach((app, usage) -> {
+            usage.app.tend(!usage.requests.isEmpty());
+            if (usage.mayBeForgotten(now) && !app.isSaving()) {
+                forget(app, usage);
+                app.forget();
+            } else if (usage.app.takesRoom()) {
+                takingRoom.accept(usage.load(app, timeouts.drain(), now));
+            } else if (usage.app.trouble() != null) {
+                others.accept(usage.load(app, timeouts.drain(), now));
+            }
+        });
+    }
+
+    /** A read of its state may be under way. No handover would stop the run that followed, and the next visitor would start another. */
+    private void forget(AppTenure app, AppUsage usage) {
+        usage.app.leave();
+        apps.remove(app);
+    }
+
+    void wake(AppTenure tenureOfApp, int perMinute) {
+        if (!leaving && tenureOfApp.isOpen()) {
+            App app = usageOf(tenureOfApp).app;
+            app.footprint().expect(perMinute, scheduler.now());
+            app.wake();
+        }
+    }
+
+    void redefine(AppTenure app, Definition next, Runnable done) {
+        AppUsage usage = apps.get(app);
+        if (usage == null || usage.app.redefine(next)) {
+            done.run();
+        } else {
+            restart(app, done);
+        }
+    }
+
+    Optional<Definition> running(AppTenure app) {
+        return Optional.ofNullable(apps.get(app)).flatMap(usage -> usage.app.running());
+    }
+
+    void deploy(
+            AppTenure app,
+            Definition next,
+            UnaryOperator<String> buildToTry,
+            Consumer<Optional<DeployFailure>> failure) {
+        if (!leaving && app.isOpen()) {
+            AppUsage usage = usageOf(app);
+            usage.deploys.add(new Deployment(box, this, app, usage, next, buildToTry, failure));
+            if (usage.deploys.size() == 1) {
+                usage.deploys.element().begin();
+            }
+        }
+    }
+
+    boolean isLeaving() {
+        return leaving;
+    }
+
+    /** @param unreachable whether the box is, so that nearly every request that it waited for would have lost its client */
+    void awaitQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
+        cancelQuiet();
+        if (!urgent && apps.values().stream().anyMatch(usage -> usage.app.asksToStayAwake())) {
+            quiet.accept(false);
+            return;
+        }
+        Runnable begin = () -> {
+            handover = newWait(
+                    _ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
+            handover.await(found -> {
+                if (!found) {
+                    cancelQuiet();
+                }
+                quiet.accept(found);
+            });
+        };
+        Preparer preparer = box.host.preparer();
+        // An app that fails here must not go on failing for the sake of a quicker start elsewhere.
+        if (preparer == null || unreachable || apps.values().stream().anyMatch(usage -> usage.app.trouble() != null)) {
+            begin.run();
+        } else {
+            headStart = scheduler.after(preparer.headStart(), begin);
+        }
+    }
+
+    void awaitLull(AppTenure app, boolean urgent, Consumer<Boolean> quiet) {
+        AppUsage usage = apps.get(app);
+        if (!urgent && usage != null && usage.app.asksToStayAwake()) {
+            quiet.accept(false);
+            return;
+        }
+        QuietMoment wait = newWait(requestsOf(app), urgent, timeouts.drain());
+        wait.await(found -> {
+            if (found) {
+                lulls.put(app, wait);
+            }
+            scheduler.after(found ? LULL_LASTS : Duration.ZERO, () -> endWait(wait));
+            quiet.accept(found);
+        });
+    }
+
+    boolean isAwaitingQuiet() {
+        return !waits.isEmpty();
+    }
+
+    void cancelQuiet() {
+        headStart.cancel();
+        if (handover != null) {
+            endWait(handover);
+            handover = null;
+        }
+    }
+
+    void restart(AppTenure app, Runnable done) {
+        AppUsage usage = apps.get(app);
+        if (usage == null) {
+            done.run();
+        } else {
+            atQuietMoment(app, () -> usage.app.stopThen(done));
+        }
+    }
+
+    /** @param stop is run once the app has no request in flight */
+    void atQuietMoment(AppTenure app, Runnable stop) {
+        QuietMoment wait = newWait(requestsOf(app), true, timeouts.drain());
+        wait.await(_ -> cutOverdue(wait, requestsOf(app), () -> {
+            stop.run();
+            endWait(wait); // What was held now waits for the next run.
+        }));
+    }
+
+    /**
+     * Done once the app, which runs on, is done with these routes. The gate admits no more of them. The app's other requests are not
+     * even held (rule 17).
+     */
+    void endRequests(AppTenure app, Predicate<Route> routes, Runnable done) {
+        Predicate<AppRequest> ending = requestsOf(app).and(request -> routes.test(request.route()));
+        drain(app, ending, deadlinesFor(ending), done, waitBegan -> {
+            AppUsage usage = apps.get(app);
+            return usage != null && usage.app.mayStillHandle(routes, waitBegan);
+        });
+    }
+
+    void evict(AppTenure app, Runnable done) {
+        Runnable stop = () -> {
+            AppUsage usage = apps.get(app);
+            if (usage == null) {
+                done.run();
+            } else {
+                usage.app.stopThen(() -> {
+                    forget(app, usage);
+                    done.run();
+                });
+            }
+        };
+        // Requests that a lull has waited for do not get the drain timeout twice.
+        Optional<QuietMoment> lull = Optional.ofNullable(lulls.get(app));
+        drain(app, requestsOf(app), lull.orElseGet(() -> deadlinesFor(requestsOf(app))), stop, _ -> false);
+        lull.ifPresent(this::endWait);
+    }
+
+    CompletableFuture<Void> retire() {
+        leave();
+        leaving = true;
+        cutOverdue(handover != null ? handover : newWait(_ -> true, true, timeouts.drain()), _ -> true, () -> {});
+        apps.values().stream().filter(usage -> usage.requests.isEmpty()).forEach(usage -> usage.app.stop());
+        review();
+        return vacated;
+    }
+
+    CompletableFuture<Void> kill() {
+        leaving = false; // Or an app whose last request ends below would be asked to stop gently.
+        leave();
+        // The requests first, or a reply that ends with its connection would look whole.
+        // They end as in the box's death, so that an edge may give a read to the next owner.
+        requests(_ -> true).forEach(AppRequest::cutOff);
+        leaving = true;
+        apps.values().forEach(usage -> usage.app.kill());
+        review();
+        return vacated;
+    }
+
+    /** Requests that no app has seen go back to their edges, which hold them for this box or the next. */
+    void setLapsed(boolean lapsed) {
+        apps.values().forEach(usage -> usage.app.setLapsed(lapsed));
+        if (lapsed) {
+            turnAwayUnseen(_ -> true, Refusal.LEASE_LAPSED);
+            inFlight(_ -> true).stream().filter(AppRequest::isReopenedByClient).forEach(AppRequest::failForLapse);
+            inFlight(_ -> true).stream().filter(AppRequest::hasReachedApp).forEach(box.replies::add);
+        }
+    }
+
+    /** The requests that these apps have been given, or that cannot go back. */
+    List<AppRequest> inFlight(Predicate<AppRequest> concerns) {
+        return requests(concerns).stream().filter(AppRequest::isInFlight).toList();
+    }
+
+    void reconsiderHeld() {
+        for (AppRequest request : List.copyOf(held)) {
+            AppUsage usage = apps.get(request.tenure());
+            if (usage != null && !isHeld(request) && held.remove(request)) {
+                if (!request.takePlace(false)) {
+                    request.turnAway(Refusal.MOVING);
+                } else {
+                    usage.app.serve(request);
+                }
+            }
+        }
+    }
+
+    boolean isHeld(AppRequest request) {
+        return !waits.isEmpty() && waits.stream().anyMatch(wait -> wait.holds(request));
+    }
+
+    private QuietMoment newWait(Predicate<AppRequest> concerns, boolean urgent, Duration drain) {
+        var wait = new QuietMoment(this, concerns, urgent, drain, scheduler);
+        waits.add(wait);
+        return wait;
+    }
+
+    private void endWait(QuietMoment wait) {
+        wait.cancel();
+        waits.remove(wait);
+        lulls.values().remove(wait);
+        reconsiderHeld();
+    }
+
+    private void leave() {
+        apps.values().forEach(usage -> usage.app.leave());
+        headStart.cancel();
+        waits.forEach(QuietMoment::cancel);
+        turnAwayUnseen(_ -> true, Refusal.MOVING);
+    }
+
+    private void turnAwayUnseen(Predicate<AppRequest> concerns, Refusal why) {
+        requests(concerns).stream().filter(AppRequest::mayGoBack).forEach(request -> request.turnAway(why));
+    }
+
+    private QuietMoment deadlinesFor(Predicate<AppRequest> ending) {
+        return new QuietMoment(this, ending, true, timeouts.drain(), scheduler);
+    }
+
+    /** @param appWorksOn whether it does though nothing is in flight, given when the wait began */
+    private void drain(
+            AppTenure app,
+            Predicate<AppRequest> ending,
+            QuietMoment wait,
+            Runnable done,
+            Predicate<LocalTick> appWorksOn) {
+        // Each time, for one that its run has given back meanwhile, and that waits for the next.
+        turnAwayUnseen(ending, Refusal.STALE_CATALOG);
+        if (cutOverdue(wait, ending) && !appWorksOn.test(wait.countsFrom())) {
+            done.run();
+        } else if (!box.retired) {
+            LocalTick before = scheduler.now();
+            boolean wasHeldUp = box.holdsUp(app);
+            scheduler.after(CUT_TICK, () -> {
+                if (wasHeldUp || box.holdsUp(app)) {
+                    wait.extend(scheduler.now().since(before));
+                }
+                drain(app, ending, wait, done, appWorksOn);
+            });
+        }
+    }
+
+    private static Predicate<AppRequest> requestsOf(AppTenure app) {
+        return request -> request.tenure().equals(app);
+    }
+
+    /** Cuts what the wait does not wait for, until nothing is in flight. */
+    private void cutOverdue(QuietMoment wait, Predicate<AppRequest> concerns, Runnable then) {
+        if (cutOverdue(wait, concerns)) {
+            then.run();
+        } else {
+            scheduler.after(CUT_TICK, () -> cutOverdue(wait, concerns, then));
+        }
+    }
+
+    /** Returns whether nothing is left in flight. */
+    private boolean cutOverdue(QuietMoment wait, Predicate<AppRequest> concerns) {
+        LocalTick now = scheduler.now();
+        inFlight(concerns).stream().filter(request -> wait.mayCut(request, now)).forEach(request -> request.cut(now));
+        return inFlight(concerns).isEmpty();
+    }
+
+    private List<AppRequest> requests(Predicate<AppRequest> concerns) {
+        return apps.values().stream()
+                .flatMap(usage -> usage.requests.stream())
+                .filter(concerns)
+                .toList();
+    }
+
+    private void review() {
+        awake = (int)
+                apps.values().stream().filter(usage -> usage.app.isAwake()).count();
+        if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
+            vacated.complete(null);
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.state.app.Resources;
+
+/**
+ * Decides when each wanted app starts, by what the machine has free and never by a timer (rule 20): a place among its
+ * {@link Cores} and {@link Room} in its memory, once it has its {@linkplain AwaitedImage image}. The most wanted go first.
+ */
+public final class StartQueue {
+    private static final Duration TICK = Duration.ofMillis(10);
+
+    /** Nobody knows an image's size before it has come. */
+    private static final long DISK_PER_FETCH = 64L << 20;
+
+    private record Turn(App app, int rank, double want) {}
+
+    private final Machine machine;
+    private final Scheduler traffic;
+    private final Cores cores;
+    private final Room room;
+
+    /** Each with the time until which there is no use in looking for room for it. */
+    private final Map<App, LocalTick> queued = new LinkedHashMap<>();
+
+    /** Others are giving way to these, so they go first. */
+    private final Set<App> owedRoom = new HashSet<>();
+
+    private final Map<App, AwaitedImage> images = new HashMap<>();
+
+    private Timer nextTick = Timer.NONE;
+    private boolean ticking;
+    private boolean takingTurns;
+    private boolean waitsForCores;
+
+    public StartQueue(Machine machine, Scheduler traffic) {
+        this(machine, Integer.MAX_VALUE, traffic);
+    }
+
+    /** @param mostAtOnce however much the machine has free */
+    public StartQueue(Machine machine, int mostAtOnce, Scheduler traffic) {
+        this.machine = machine;
+        this.traffic = traffic;
+        cores = new Cores(machine, mostAtOnce, traffic);
+        room = new Room(machine, traffic);
+    }
+
+    Cores cores() {
+        return cores;
+    }
+
+    /** What the box has for apps. Zero where it has no known end. */
+    Resources capacity() {
+        return Resources.of(room.bytesForApps(), machine.equals(Machine.BOUNDLESS) ? 0 : machine.cores());
+    }
+
+    boolean has(App app) {
+        return queued.containsKey(app);
+    }
+
+    void add(App app) {
+        if (queued.putIfAbsent(app, LocalTick.LONG_AGO) == null && !ticking) {
+            tick();
+        }
+    }
+
+    void remove(App app) {
+        queued.remove(app);
+        images.remove(app);
+    }
+
+    /** Whether it would not fit even alone. */
+    boolean isTooLarge(App app) {
+        return app.neededBytes() > machine.memoryBytes();
+    }
+
+    void ready(App app) {
+        room.ready(app);
+    }
+
+    void inherit(App app) {
+        room.inherit(app);
+    }
+
+    void gone(App app) {
+        room.gone(app);
+        queued.replaceAll((_, _) -> LocalTick.LONG_AGO);
+    }
+
+    /** A preparation takes only what no start is waiting for. */
+    boolean mayPrepare(String source, int running) {
+        return cores.mayFetch(source, running) && (!waitsForCores || cores.hasIdle());
+    }
+
+    /** @param others fetches that are no part of a start */
+    boolean hasDiskForFetch(int others) {
+        return machine.freeDiskBytes() >= DISK_PER_FETCH * (1 + others + cores.fetching());
+    }
+
+    private void tick() {
+        ticking = true;
+        // A fetch may outlast its visitors, and its failure must still be told.
+        queued.keySet().removeIf(app -> !app.isWanted() && !isFetching(app));
+        images.keySet().retainAll(queued.keySet());
+        owedRoom.removeIf(app -> !has(app));
+        int places = cores.placesForStarts(queued.size());
+        takingTurns = true;
+        waitsForCores = !queued.isEmpty() && (places == 0 || !takeTurns(places));
+        takingTurns = false;
+        ticking = !queued.isEmpty();
+        if (ticking) {
+            nextTick = traffic.after(TICK, this::tick);
+        }
+    }
+
+    private void tickAtOnce() {
+        if (ticking && !takingTurns) {
+            nextTick.cancel();
+            nextTick = traffic.after(Duration.ZERO, this::tick);
+        }
+    }
+
+    private boolean isFetching(App app) {
+        AwaitedImage image = images.get(app);
+        return image != null && image.state() == AwaitedImage.State.FETCHING && image.isOf(app.nextVersion());
+    }
+
+    /** It is looked for at the first call, and fetched once it is absent and has its turn. */
+    private AwaitedImage imageOf(App app) {
+        AwaitedImage known = images.get(app);
+        AwaitedImage image = known != null && known.isOf(app.nextVersion()) ? known : app.awaitImage(this::tickAtOnce);
+        images.put(app, image);
+        if (image.state() != AwaitedImage.State.ABSENT
+                || !cores.mayFetch(app.nextVersion().imageSource(), 0)) {
+            return image;
+        }
+        // For the box's own image, only the guard judges the disk.
+        if (app.nextVersion().image().isEmpty() || hasDiskForFetch(0)) {
+            LocalTick began = traffic.now();
+            image.fetch(cores, why -> {
+                if (images.remove(app, image) && image.isOf(app.nextVersion())) {
+                    remove(app);
+                    app.foundNoImage(why, began);
+                }
+            });
+        } else {
+            images.remove(app); // It may come by another way.
+            refuse(app, "its box has no disk left for its image");
+        }
+        return image;
+    }
+
+    private void refuse(App app, String why) {
+        queued.put(app, traffic.now().plus(Room.FULL_FOR));
+        app.foundNoRoom(why);
+    }
+
+    private String whyNoRoomFor(App app) {
+        return isTooLarge(app)
+                ? "it needs %d MiB, and its box has %d in all"
+                        .formatted(app.neededBytes() >> 20, machine.memoryBytes() >> 20)
+                : "its box is full of apps in use";
+    }
+
+    /** Returns whether every app that could start has had its turn. */
+    private boolean takeTurns(int places) {
+        LocalTick now = traffic.now();
+        // The sort is stable, so among equals the first to come goes first.
+        List<Turn> turns = queued.entrySet().stream()
+                .filter(entry -> entry.getValue().isBefore(now)
+                        && !isFetching(entry.getKey())
+                        && entry.getKey().mayStart())
+                .map(entry -> new Turn(
+                        entry.getKey(),
+                        owedRoom.contains(entry.getKey()) ? 0 : entry.getKey().failedLastTime() ? 2 : 1,
+                        entry.getKey().want()))
+                .sorted(Comparator.comparingInt(Turn::rank).thenComparingDouble(turn -> -turn.want()))
+                .toList();
+        if (turns.isEmpty()) {
+            return true;
+        }
+        Room.Round round = room.new Round();
+        int left = places;
+        for (Turn turn : turns) {
+            App app = turn.app();
+            if (left == 0) {
+                return false;
+            }
+            AwaitedImage image = imageOf(app);
+            if (image.state() != AwaitedImage.State.AT_HAND) {
+                continue;
+            }
+            Room.Verdict verdict = round.admit(app, image.pinned());
+            if (verdict == Room.Verdict.NO_ROOM) {
+                refuse(app, whyNoRoomFor(app));
+            } else {
+                left--;
+            }
+            if (verdict == Room.Verdict.SOON) {
+                owedRoom.add(app);
+            } else {
+                owedRoom.remove(app);
+            }
+            if (verdict == Room.Verdict.STARTED) {
+                remove(app);
+            }
+        }
+        return true;
+    }
+}

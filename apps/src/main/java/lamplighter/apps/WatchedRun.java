@@ -1,0 +1,384 @@
+package lamplighter.apps;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Route;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of an {@link App} with the requests that it has been given, watched from its launch until it is gone.
+ *
+ * <pre>
+ * WAKING -> READY    it accepts a connection, and passes its {@link ReadyCheck} if it has one
+ * READY  -> WAKING   it refused a connection or failed its check, so it is given a moment to be ready again
+ * any    -> ENDING   told to stop, killed, too slow to be ready, or hung
+ * </pre>
+ */
+final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.Signs {
+    private enum State {
+        WAKING,
+        READY,
+        ENDING
+    }
+
+    final Activity activity;
+    final LocalTick launchedAt;
+
+    private final App app;
+    private final AppHost host;
+    private final Scheduler traffic;
+    private final RunTenure tenure;
+    private final Set<AppRequest> forwarded = new LinkedHashSet<>();
+
+    private State state = State.WAKING;
+    private @Nullable AppRun run;
+    private @Nullable Start start;
+    private @Nullable ListenWait listenWait;
+    private @Nullable ReadyCheck check;
+    private @Nullable HangDetector hangs;
+    private @Nullable UnfinishedRequests unfinished;
+    private LocalTick endingSince = LocalTick.LONG_AGO;
+    private boolean lapsed;
+
+    /** Why the box ended it, if that was the app's fault. */
+    private @Nullable String failure;
+
+    WatchedRun(App app, AppHost host, AppTenure ofApp, AppTenure.State.Known state) {
+        this.app = app;
+        this.host = host;
+        traffic = host.traffic();
+        activity = new Activity(traffic);
+        launchedAt = traffic.now();
+        tenure = new RunTenure(ofApp, state, this);
+    }
+
+    /** One that an earlier agent launched. */
+    WatchedRun(App app, AppHost host, AppTenure ofApp, SavedApp saved) {
+        this.app = app;
+        this.host = host;
+        traffic = host.traffic();
+        activity = new Activity(traffic);
+        activity.restore(saved.times());
+        launchedAt = saved.launchedAt();
+        tenure = new RunTenure(ofApp, saved.firstGeneration(), saved.running(), this);
+    }
+
+    /** False if the box has no place for another run. */
+    boolean launch(Habits habits) {
+        run = host.starter().start(tenure, this);
+        if (run == null) {
+            return false;
+        }
+        if (habits.keepAlive()) {
+            run.reuseConnections();
+        }
+        start = activity.hasBegun() ? null : new Start(run, host, () -> notReady(host.startTimeout()));
+        check = habits.readyPath() == null ? null : new ReadyCheck(run, habits.readyPath(), traffic);
+        hangs = new HangDetector(run, host.hangTimeout(), traffic, this::hasCarriedReply, this::hung);
+        unfinished = new UnfinishedRequests(run, traffic, app.drainTimeout(), app::isHeldUp, this::answering);
+        if (activity.hasBegun()) {
+            unfinished.inherit(activity.save().usedAt());
+        }
+        awaitReady();
+        return true;
+    }
+
+    /** Whether it may be given a request at this instant. */
+    boolean takesRequests() {
+        if (state == State.READY && run().wasKilled()) {
+            end();
+        } else if (state == State.READY && !run().stillListens()) {
+            awaitReady().poll();
+        }
+        return state == State.READY;
+    }
+
+    void serve(AppRequest request) {
+
+        forwarded.add(request);
+        request.handToApp(traffic.now());
+        hangs().asked(request);
+        run().serve(request);
+    }
+
+    /** A request that it was given by an earlier agent. */
+    void inherit(AppRequest request, LocalTick since) {
+        forwarded.add(request);
+        request.handToApp(since);
+    }
+
+    /** The requests that cannot be given back to their edges in an upgrade. */
+    List<AppRequest> toCarry() {
+        return forwarded.stream()
+                .filter(request -> request.isAnswered() || request.hasReply() || !run().isInsideAgent())
+                .toList();
+    }
+
+    /** Another agent judges it from now on. */
+    void stopWatching() {
+        hangs().clear();
+        if (state == State.WAKING) {
+            end();
+        }
+    }
+
+    long firstGeneration() {
+        return tenure.firstGeneration();
+    }
+
+    /** The app has not seen the request. */
+    void takeBack(AppRequest request, boolean connectionRefused) {
+        if (forwarded.remove(request) && connectionRefused && state == State.READY) {
+            awaitReady().poll();
+        }
+    }
+
+    void answering() {
+        unfinished().noteLife();
+        hangs().clear();
+    }
+
+    /** Returns whether the run had the request, and left it with no answer. */
+    boolean ended(AppRequest request) {
+        if (!forwarded.remove(request)) {
+            return false;
+        }
+        activity.used();
+        unfinished().ended(request);
+        boolean unanswered = !request.hasReply() || request.isBadGateway();
+        if (unanswered) {
+            hangs().givenUp();
+        }
+        return unanswered;
+    }
+
+    /**
+     * Whether it may yet read, or work on, a request on one of these routes that has ended. Asked until it is false. A run that
+     * takes no connection and sends nothing for the hang timeout is hung, unless it may be working on a client's answer.
+     * So is one that reads nothing of such a request for as long.
+     */
+    boolean mayStillHandle(Predicate<Route> routes, LocalTick waitBegan) {
+        boolean may = unfinished().include(routes, waitBegan);
+        Duration timeout = host.hangTimeout();
+        boolean silent = unfinished().silentFor().compareTo(timeout) > 0
+                && forwarded.stream().allMatch(AppRequest::hasReply);
+        if (may && timeout.isPositive() && (silent || unfinished().isOneLeftBehind(routes, timeout))) {
+            hung();
+        }
+        return may;
+    }
+
+    /** About once a second, while it is ready. */
+    void tend() {
+        unfinished().forgetSettled();
+        app.footprint().sample(run(), traffic.now());
+        if (check != null && check.isDue()) {
+            check.ask(status -> {
+                // A server with one thread is silent while it works.
+                boolean excused = status == ReadyCheck.SILENT && (hasRequests() || activity.isAtWork());
+                if (state == State.READY && !ReadyCheck.isReady(status) && !excused) {
+                    awaitReady().poll();
+                }
+            });
+        }
+    }
+
+    /** While the lease has lapsed the app is frozen, so no time counts against it. */
+    void setLapsed(boolean isLapsed) {
+        lapsed = isLapsed;
+        unfinished().noteLapse(isLapsed);
+        endingSince = traffic.now(); // A frozen app cannot stop.
+        hangs().clear();
+        if (start != null) {
+            start.setLapsed(isLapsed);
+        }
+    }
+
+    void stop() {
+        if (state != State.ENDING) {
+            end();
+            run().stop();
+        }
+    }
+
+    /** Fails its requests first, or a reply that ends with its connection would look whole. */
+    void kill(String why) {
+        forwarded.stream().filter(AppRequest::hasReachedApp).toList().forEach(request -> request.fail(why));
+        end();
+        run().kill();
+    }
+
+    @Override
+    public void commits() {
+        traffic.execute(() -> activity.committed(hasRequests()));
+    }
+
+    @Override
+    public void keepAwake(Duration span) {
+        traffic.execute(() -> activity.keepAwake(span));
+    }
+
+    @Override
+    public boolean hasRepliesToFinish() {
+        return forwarded.stream().anyMatch(request -> request.hasReachedApp() && !request.isReopenedByClient());
+    }
+
+    @Override
+    public boolean isLapsed() {
+        return lapsed;
+    }
+
+    @Override
+    public void heldBack(boolean isHeld) {
+        if (start != null) {
+            start.setHeld(isHeld);
+        }
+    }
+
+    @Override
+    public void started() {
+        if (!activity.hasBegun()) {
+            requireNonNull(listenWait).poll();
+        } else if (state == State.WAKING) { // It is inherited, and may be too busy to pass a check.
+            run().startIsOver();
+            ready();
+        }
+    }
+
+    @Override
+    public void ready() {
+        state = State.READY;
+        Start over = start;
+        start = null;
+        if (over != null) {
+            over.end();
+            run().startIsOver();
+            activity.began(over.ownTime());
+            app.footprint().started(definition(), over, run().usage(), traffic.now());
+            app.woke(definition(), traffic.now().since(launchedAt), check != null);
+        }
+        app.serveWaiting();
+    }
+
+    @Override
+    public void notReady(Duration within) {
+        ListenWait wait = requireNonNull(listenWait);
+        if (run().wasKilled()) {
+            end();
+            return;
+        } else if (wait.listens()) {
+            stop();
+        } else {
+            kill("it stopped listening and is being restarted");
+        }
+        failure = wait.complaint(within);
+    }
+
+    @Override
+    public void gone(AppRun.Exit exit, String why) {
+        boolean wasTold = state == State.ENDING;
+        boolean blameless = exit == AppRun.Exit.INTERRUPTED || (exit == AppRun.Exit.CLEAN && activity.hasBegun());
+        if (start != null && exit == AppRun.Exit.INTERRUPTED) {
+            app.footprint().startWasInterrupted(definition(), start.peakBytes());
+        }
+        String fault = wasTold ? failure : blameless ? null : why;
+        end();
+        hangs().clear();
+        unfinished().cancelProbes();
+        forwarded.forEach(AppRequest::noteRunIsGone);
+        app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
+    }
+
+    Definition definition() {
+        return tenure.definition();
+    }
+
+    boolean isReady() {
+        return state == State.READY;
+    }
+
+    boolean isWaking() {
+        return state == State.WAKING;
+    }
+
+    boolean isEnding() {
+        return state == State.ENDING;
+    }
+
+    boolean hasRequests() {
+        return !forwarded.isEmpty();
+    }
+
+    /** Null once it has been ready, or is ending. */
+    @Nullable
+    Start start() {
+        return start;
+    }
+
+    /** For how long it has been ending, or has seemed hung. */
+    Duration stuckFor() {
+        return isEnding() ? traffic.now().since(endingSince) : requireNonNullElse(hangs().suspectFor(), Duration.ZERO);
+    }
+
+    @Nullable
+    String trouble() {
+        if (isEnding() && !lapsed && stuckFor().compareTo(host.startTimeout()) > 0) {
+            return "its last run has not stopped after " + stuckFor().toSeconds() + " s";
+        }
+        Duration silent = hangs().suspectFor();
+        return silent == null ? null : "it has answered nothing for " + silent.toSeconds() + " s";
+    }
+
+    private ListenWait awaitReady() {
+        state = State.WAKING;
+        listenWait = new ListenWait(host, run(), check, start == null, this);
+        return listenWait;
+    }
+
+    private boolean hasCarriedReply() {
+        return forwarded.stream()
+                .anyMatch(request ->
+                        request instanceof Carrier.StandIn && request.hasReply() && !request.isReopenedByClient());
+    }
+
+    private void hung() {
+        if (state == State.READY) {
+            kill("it hung and is being restarted");
+            host.events().hung();
+            failure = "hung: it answered nothing for " + Spans.text(host.hangTimeout());
+        }
+    }
+
+    private void end() {
+        endingSince = isEnding() ? endingSince : traffic.now();
+        state = State.ENDING;
+        requireNonNull(listenWait).cancel();
+        if (start != null) {
+            start.end();
+            start = null;
+        }
+    }
+
+    private AppRun run() {
+        return requireNonNull(run);
+    }
+
+    private UnfinishedRequests unfinished() {
+        return requireNonNull(unfinished);
+    }
+
+    private HangDetector hangs() {
+        return requireNonNull(hangs);
+    }
+}

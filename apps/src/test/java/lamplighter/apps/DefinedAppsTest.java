@@ -1,0 +1,446 @@
+package lamplighter.apps;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.function.UnaryOperator.identity;
+import static lamplighter.apps.TestBox.definition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import lamplighter.apps.AppRun.Exit;
+import lamplighter.apps.TestBox.TestApp;
+import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.kernel.time.LocalTick;
+import org.junit.jupiter.api.Test;
+
+/** What a box makes of an app's definition, and of changes to it. */
+class DefinedAppsTest {
+    private static final Optional<DeployFailure> EXITED = Optional.of(DeployFailure.ofVersion("it exited"));
+
+    private final TestBox box = new TestBox();
+    private final TestApp shop = box.app("shop");
+    private final List<Optional<DeployFailure>> deploys = new ArrayList<>();
+
+    @Test
+    void aTrialIsOfTheImageThatItsDeployFetched() {
+        box.apps.deploy(shop, definition(2, "image", "new"), identity(), deploys::add);
+        box.pass(5);
+
+        assertThat(shop.run().tenure.definition().digest()).isEqualTo("fetched");
+    }
+
+    @Test
+    void unlessThatWasRolledBack() {
+        box.apps.deploy(shop, definition(2, "image", "new"), tagged -> "not " + tagged, deploys::add);
+        box.pass(5);
+
+        assertThat(shop.run().tenure.definition().digest()).isEqualTo("not fetched");
+    }
+
+    @Test
+    void aVersionKeepsItsImageThoughTheBucketLacksTheDigest() {
+        shop.definition = definition(1, "image", "live");
+        shop.visitEvery(1);
+        box.pass(2);
+        shop.run().tenure.imageResolved("first");
+
+        shop.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(box.runs).hasSize(2);
+        assertThat(shop.run().tenure.definition().digest()).isEqualTo("first");
+    }
+
+    @Test
+    void butNotAnImageOnWhichItNeverBecameReady() {
+        shop.definition = definition(1, "image", "live");
+        shop.startSleep = 5;
+        shop.visitEvery(1);
+        box.pass(2);
+        shop.run().tenure.imageResolved("crashes");
+
+        shop.run().exit(Exit.OTHER);
+        box.pass(10);
+
+        assertThat(box.runs).hasSize(2);
+        assertThat(shop.run().tenure.definition().digest()).isNull();
+    }
+
+    @Test
+    void aRunThatIsStillStartingMakesWayForADeployAsAReadyOneDoes() {
+        shop.definition = definition(1);
+        shop.startSleep = 5;
+        shop.visit();
+        box.pass(1);
+        List<Long> found = new ArrayList<>();
+
+        box.apps.findRun(shop, run -> run.ifPresent(version -> found.add(version.version())));
+        box.apps.deploy(shop, definition(3), identity(), deploys::add);
+        box.pass(20);
+
+        assertThat(shop.versionsServed).containsExactly(3L);
+        assertThat(shop.versionsThatMadeWay).containsExactly(1L);
+        assertThat(found).as("for a deploy that moves the app").containsExactly(1L);
+    }
+
+    @Test
+    void aDeployFetchesWhileTheOldVersionServesAndFailsNoRequest() {
+        serveVersionOne();
+
+        box.apps.deploy(shop, definition(2, "image", "new"), identity(), deploys::add);
+        box.pass(1.9);
+        assertThat(box.fetched).containsExactly("image of shop");
+        assertThat(box.runs).hasSize(1);
+        box.pass(5);
+
+        assertThat(deploys).containsExactly(Optional.empty());
+        assertThat(shop.answers)
+                .containsOnly("200 from version 1", "200 from version 2")
+                .isSorted();
+        assertThat(shop.versionsServed).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void theDeployedVersionRunsEvenBeforeTheBucketHasIt() {
+        serveVersionOne();
+        box.apps.deploy(shop, definition(2), identity(), deploys::add);
+        box.pass(5);
+
+        box.apps.restart(shop, () -> {});
+        box.pass(5);
+
+        assertThat(shop.versionsServed).containsExactly(1L, 2L, 2L);
+    }
+
+    @Test
+    void afterABrokenDeployTheOldVersionServesThoseWhoWaitedAndNobodyIsBlamed() {
+        serveVersionOne();
+
+        box.apps.deploy(shop, definition(2, "image", "broken"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(3, "image", "broken"), identity(), deploys::add);
+        box.pass(20);
+
+        assertThat(deploys).containsExactly(EXITED, EXITED);
+        assertThat(shop.answers).containsOnly("200 from version 1").hasSizeGreaterThan(240);
+        assertThat(shop.complaints).isEmpty();
+        assertThat(box.troubles()).isEmpty();
+    }
+
+    @Test
+    void aDeployThatCannotBeFetchedOrMayNotRunHereRestartsNothing() {
+        serveVersionOne();
+
+        box.apps.deploy(shop, definition(2, "image", "missing"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(3, "require.gpu", "yes"), identity(), deploys::add);
+        box.pass(10);
+
+        assertThat(deploys)
+                .containsExactly(
+                        Optional.of(DeployFailure.ofBox("missing")),
+                        Optional.of(DeployFailure.ofBox("it requires the label gpu=yes, which box box-1 lacks")));
+        assertThat(box.runs).hasSize(1);
+    }
+
+    @Test
+    void aSleepingAppIsWokenToTryItsDeploy() {
+        box.apps.deploy(shop, definition(1, "image", "broken"), identity(), deploys::add);
+        box.pass(10);
+        assertThat(box.awake()).isEmpty();
+        box.apps.deploy(shop, definition(2), identity(), deploys::add);
+        box.pass(1);
+
+        assertThat(deploys).containsExactly(EXITED, Optional.empty());
+    }
+
+    @Test
+    void aTrialThatTheBoxCouldNotStartSaysNothingAgainstItsVersion() {
+        shop.startSleep = 5;
+        box.apps.deploy(shop, definition(1), identity(), deploys::add);
+        box.pass(1);
+
+        shop.run().exit(AppRun.Exit.UNAVAILABLE);
+        box.pass(1);
+
+        assertThat(deploys).containsExactly(Optional.of(DeployFailure.ofBox("it exited")));
+    }
+
+    @Test
+    void aVersionThatCannotFitFailsNoVisitorOfTheOneThatDoes() {
+        box.mebibytes = 4096;
+        shop.definition = definition(1, "memory", "256MiB");
+
+        box.apps.deploy(shop, definition(2, "memory", "512GiB"), identity(), deploys::add);
+        box.pass(1);
+        shop.visitEvery(0.5);
+        box.pass(15);
+
+        assertThat(deploys)
+                .singleElement()
+                .matches(failure -> failure.orElseThrow().cause().contains("it needs"));
+        assertThat(shop.answers).containsOnly("200 from version 1").hasSizeGreaterThan(25);
+    }
+
+    @Test
+    void whatAVersionTookBeforeItWasKilledIsNotAskedForTheOneBefore() {
+        box.mebibytes = 1024;
+        box.app("neighbour").size = 500;
+        box.app("neighbour").definition = definition(1, "always-on", "on");
+        box.app("neighbour").visitEvery(0.01);
+        shop.definition = definition(1);
+        shop.visit();
+        box.pass(5);
+        shop.status = 503;
+        box.apps.deploy(shop, definition(2, "ready-path", "/never"), identity(), deploys::add);
+        box.pass(1);
+        shop.size = 520;
+        box.pass(2);
+
+        shop.run().exit(AppRun.Exit.INTERRUPTED);
+        shop.size = 10;
+        box.pass(15);
+        shop.status = 200;
+        shop.visit();
+        box.pass(15);
+
+        assertThat(deploys).singleElement().matches(Optional::isPresent);
+        assertThat(shop.answers).containsExactly("200 from version 1", "200 from version 1");
+    }
+
+    @Test
+    void aWakeThatComesDuringAFailedTrialIsStillOwed() {
+        shop.definition = definition(1, "schedule", "0 * * * *");
+        box.apps.deploy(shop, definition(2, "image", "broken"), identity(), deploys::add);
+        box.pass(2.5);
+        assertThat(box.awake()).containsExactly("shop");
+
+        box.apps.wake(shop, 1);
+        box.pass(5);
+
+        assertThat(deploys).containsExactly(EXITED);
+        assertThat(shop.versionsServed).containsExactly(1L);
+    }
+
+    @Test
+    void aScheduledWakeIsTriedUntilTheAppAsksForAnotherBox() {
+        shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
+
+        box.apps.wake(shop, 1);
+        box.pass(10);
+
+        assertThat(shop.complaints).contains("it exited");
+    }
+
+    @Test
+    void butNotAgainOnceAJobHasExitedWithSuccess() {
+        shop.definition = definition(1, "schedule", "0 * * * *");
+        shop.startSleep = 5;
+        box.apps.wake(shop, 1);
+        box.pass(1);
+
+        shop.run().exit(AppRun.Exit.CLEAN);
+        box.pass(60);
+
+        assertThat(box.runs).hasSize(1);
+    }
+
+    @Test
+    void aLongJobThatSucceedsIsNeitherMovedNorReported() {
+        startLongJob();
+
+        shop.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(shop.complaints).isEmpty();
+        assertThat(box.troubles()).isEmpty();
+    }
+
+    @Test
+    void itsVisitorIsRefusedAndDoesNotMoveItEither() {
+        startLongJob();
+        shop.visit();
+
+        shop.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(shop.answers).containsExactly("app-failed");
+        assertThat(shop.complaints).isEmpty();
+        assertThat(box.runs).hasSize(1);
+    }
+
+    private void startLongJob() {
+        shop.definition = definition(1, "schedule", "0 * * * *");
+        shop.startSleep = 100;
+        box.apps.wake(shop, 1);
+        box.pass(12);
+    }
+
+    @Test
+    void aWakeThatIsOwedPassesToTheNextAgent() {
+        shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
+        box.apps.wake(shop, 1);
+        box.apps.wake(box.app("served"), 1);
+        box.pass(70);
+        var next = new TestBox();
+
+        assertThat(box.apps.saveOwed())
+                .containsExactly(new SavedApp.Owed(box.slot(), shop.app().id()));
+        next.apps.restoreOwed(next.app("shop"));
+        next.pass(5);
+
+        assertThat(next.awake()).containsExactly("shop");
+        assertThat(next.apps.saveOwed()).isEmpty();
+    }
+
+    @Test
+    void anAppThatMayNoLongerRunHereIsStoppedAndRefusedByName() {
+        serveVersionOne();
+        var awakeWhenDone = new ArrayList<List<String>>();
+
+        box.apps.redefine(shop, definition(2, "pools", "north,west"), () -> awakeWhenDone.add(box.awake()));
+        box.pass(10);
+
+        assertThat(awakeWhenDone).containsExactly(List.of());
+        assertThat(box.runs).hasSize(1);
+        assertThat(shop.answers).last().isEqualTo("wrong-box");
+        assertThat(box.troubles()).containsExactly("it may run only in pool north or west, and box box-1 is in east");
+    }
+
+    @Test
+    void eachAppSleepsAfterItsOwnIdleTimeoutUnlessItIsAtWork() {
+        for (String name : List.of("idle", "asking", "committing")) {
+            box.app(name).definition = definition(1, "idle-timeout", "10s");
+            box.apps.wake(box.app(name), 0);
+        }
+        shop.visit();
+        box.pass(8);
+        box.app("asking").run().tenure.keepAwake(ofSeconds(30));
+        box.app("committing").run().tenure.commit(new byte[1], _ -> {});
+
+        box.pass(6);
+        assertThat(box.awake()).containsExactlyInAnyOrder("shop", "asking", "committing");
+        box.pass(10);
+        assertThat(box.awake()).containsExactlyInAnyOrder("shop", "asking");
+        box.pass(20);
+        assertThat(box.awake()).containsExactly("shop");
+    }
+
+    @Test
+    void anAppThatIsAlwaysOnIsStartedAgainUntilItsSlotLeaves() {
+        shop.definition = definition(1, "always-on", "on");
+        box.apps.wake(shop, 0);
+        box.pass(500);
+        shop.run().exit(AppRun.Exit.CLEAN);
+        box.pass(500);
+        shop.run().exit(AppRun.Exit.OTHER);
+        box.pass(2);
+        assertThat(box.awake()).containsExactly("shop");
+        assertThat(shop.complaints).isEmpty();
+
+        box.apps.killAll(() -> {});
+        box.pass(100);
+        assertThat(box.runs).hasSize(3);
+        assertThat(box.awake()).isEmpty();
+    }
+
+    @Test
+    void nothingStartsOnceTheLeaseIsOverThoughNobodyHasSaidSo() {
+        shop.definition = definition(1, "always-on", "on");
+        box.apps.leaseExtended("i", LocalTick.LONG_AGO);
+
+        box.apps.wake(shop, 0);
+        box.pass(5);
+
+        assertThat(box.runs).isEmpty();
+    }
+
+    @Test
+    void itsRoomIsNeverReportedAsFree() {
+        shop.definition = definition(1, "always-on", "on");
+        box.apps.wake(shop, 0);
+
+        box.pass(500);
+
+        assertThat(box.apps.usage().slots()).singleElement().matches(slot -> !slot.isIdle());
+    }
+
+    @Test
+    void andEverMoreSlowlyIfItKeepsExiting() {
+        shop.definition = definition(1, "always-on", "on");
+        box.apps.wake(shop, 0);
+        for (int tenth = 0; tenth < 1200; tenth++) {
+            box.pass(0.1);
+            shop.run().exit(AppRun.Exit.CLEAN);
+        }
+
+        assertThat(box.runs).hasSizeBetween(6, 10);
+    }
+
+    @Test
+    void noVisitorGoesInUntilTheReadyPathAnswers() {
+        shop.definition = definition(1, "ready-path", "/ready");
+        shop.status = 503;
+        shop.visit();
+        box.pass(10);
+        assertThat(shop.answers).isEmpty();
+
+        shop.status = 200;
+        box.pass(1);
+        assertThat(shop.answers).containsExactly("200 from version 1");
+    }
+
+    @Test
+    void aFailedStartDoesNotQuoteTheReadyPath() {
+        shop.definition = definition(1, "ready-path", "/ready?token=hunter2");
+        shop.status = 404;
+        for (int visit = 0; visit < 3; visit++) {
+            shop.visit();
+            box.pass(120);
+        }
+
+        assertThat(shop.complaints.toString()).contains("answered 404").doesNotContain("hunter2");
+    }
+
+    @Test
+    void aRunThatFailsItsReadyPathGetsNoVisitorsAndIsRestartedIfThatLasts() {
+        shop.definition = definition(1, "ready-path", "/ready");
+        shop.visit();
+        box.pass(1);
+        shop.status = 500;
+        box.pass(7);
+        shop.visit();
+        box.pass(2);
+        shop.status = 200;
+        box.pass(1);
+        assertThat(box.runs).hasSize(1);
+
+        shop.status = 500;
+        box.pass(7);
+        shop.visit();
+        box.pass(11);
+        shop.status = 200;
+        box.pass(1);
+        assertThat(box.runs).hasSize(2);
+        assertThat(shop.answers).hasSize(3).containsOnly("200 from version 1");
+    }
+
+    @Test
+    void aRunThatAnswersOnly502IsTakenForHungAndOneThatAnswers503IsNot() {
+        shop.visitEvery(1);
+        box.app("closed").visitEvery(1);
+        box.pass(2);
+        shop.status = 502;
+        box.app("closed").status = 503;
+
+        box.pass(70);
+
+        assertThat(box.started()).containsExactly("shop", "closed", "shop");
+    }
+
+    private void serveVersionOne() {
+        shop.definition = definition(1);
+        shop.startCpu = 0.5;
+        shop.visitEvery(0.1);
+        box.pass(5);
+    }
+}

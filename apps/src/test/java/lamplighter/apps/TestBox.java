@@ -1,0 +1,545 @@
+package lamplighter.apps;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.agent.Gate;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.beat.AppLoad;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.link.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** The apps of one slot on virtual time, on a machine whose starts share its cores evenly. The test is their edge and their protocol. */
+final class TestBox implements Machine, Tenure, Gate {
+    private static final Duration STEP = ofMillis(10);
+
+    final TestWorld world = new TestWorld(1);
+    final List<Run> runs = new ArrayList<>();
+    final List<String> fetched = new ArrayList<>();
+    final List<String> imagesOnDisk = new ArrayList<>();
+    final HostedApps apps;
+
+    long mebibytes = 1 << 20;
+    long diskBytes = Long.MAX_VALUE;
+    boolean measures = true;
+    boolean open = true;
+    boolean mayReply = true;
+    boolean runsInsideAgent;
+    long mostUsed;
+
+    private final Scheduler clock = world.machine("box");
+    private final Map<String, TestApp> byName = new HashMap<>();
+    private double idle = 1;
+
+    TestBox() {
+        AppEvents events = new AppEvents() {};
+        var host = new AppHost(
+                Run::new,
+                new StartQueue(this, clock),
+                new Preparer(fetching(""), new Images(), Duration.ZERO, clock, events),
+                AppTimeouts.DEFAULT.start(),
+                AppHost.DEFAULT_HANG_TIMEOUT,
+                clock,
+                events);
+        apps = new HostedApps(host, AppTimeouts.DEFAULT, AppGuard.NONE);
+        apps.runOn(new Profile("box-1", "east", "", "", 1, ""));
+        step();
+    }
+
+    private Preparer.Step fetching(String what) {
+        return (app, definition, ended) -> {
+            fetched.add(what + app.name());
+            if (hangs(definition)) {
+                return;
+            }
+            clock.after(ofSeconds(2), () -> ended.accept(definition.image().filter("missing"::equals)));
+        };
+    }
+
+    /** Only a hung registry's images, {@code absent} and {@code missing} need a fetch before a start. */
+    private final class Images implements Preparer.Fetch {
+        @Override
+        public void fetch(
+                AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+            resolved.accept("fetched");
+            fetching("image of ").run(app, definition, ended);
+        }
+
+        @Override
+        public void look(AppRef app, Definition definition, Consumer<Boolean> isAtHand) {
+            boolean absent =
+                    List.of("absent", "missing").contains(definition.image().orElse(""));
+            clock.execute(() -> isAtHand.accept(!absent && !hangs(definition)));
+        }
+    }
+
+    private boolean hangs(Definition definition) {
+        String image = definition.image().orElse("");
+        return image.startsWith("hung.example/") && !imagesOnDisk.contains(image);
+    }
+
+    /** Keys and values, in turn. The image {@code broken} exits as it starts. */
+    static Definition definition(long version, String... keys) {
+        var all = new TreeMap<String, String>();
+        for (int i = 0; i < keys.length; i += 2) {
+            all.put(keys[i], keys[i + 1]);
+        }
+        return new Definition(version, all);
+    }
+
+    TestApp app(String name) {
+        return byName.computeIfAbsent(name, TestApp::new);
+    }
+
+    void pass(double seconds) {
+        world.runFor(Spans.ofSeconds(seconds));
+    }
+
+    List<String> started() {
+        return runs.stream().map(run -> run.app.name).toList();
+    }
+
+    List<String> awake() {
+        return alive().map(run -> run.app.name).toList();
+    }
+
+    List<String> troubles() {
+        return apps.load().stream()
+                .map(AppLoad::trouble)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private Stream<Run> alive() {
+        return runs.stream().filter(run -> !run.gone);
+    }
+
+    private void step() {
+        List<Run> computing = alive().filter(run -> run.cpu < run.app.startCpu).toList();
+        for (Run run : computing) {
+            run.cpu += Spans.seconds(STEP) / computing.size();
+            run.waited += Spans.seconds(STEP) * (1 - 1.0 / computing.size());
+        }
+        idle += ((computing.isEmpty() ? 1 : 0) - idle) / 5;
+        mostUsed = Math.max(mostUsed, mebibytes - (freeMemoryBytes() >> 20));
+        clock.after(STEP, this::step);
+    }
+
+    @Override
+    public double cores() {
+        return 1;
+    }
+
+    @Override
+    public double idleCores() {
+        return idle;
+    }
+
+    @Override
+    public long memoryBytes() {
+        return mebibytes << 20;
+    }
+
+    @Override
+    public long freeMemoryBytes() {
+        return memoryBytes() - alive().mapToLong(Run::bytes).sum();
+    }
+
+    @Override
+    public long freeDiskBytes() {
+        return diskBytes;
+    }
+
+    @Override
+    public int slot() {
+        return 1;
+    }
+
+    @Override
+    public long generation() {
+        return 1;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return open;
+    }
+
+    @Override
+    public OptionalLong generationOf(AppRow app, long catalog) {
+        return OptionalLong.of(1);
+    }
+
+    @Override
+    public Admission admit(Route route) {
+        return new Admitted(app(route.app().name()));
+    }
+
+    @Override
+    public boolean mayReply(Tenure tenure) {
+        return mayReply;
+    }
+
+    @Override
+    public boolean leaseRunning() {
+        return true;
+    }
+
+    @Override
+    public Duration leaseLeft() {
+        return ofSeconds(1);
+    }
+
+    @Override
+    public List<Tenure> tenures() {
+        return List.of(this);
+    }
+
+    /** A start first sleeps or computes as the test says, and takes its memory only at its end. */
+    final class TestApp implements AppTenure {
+        final String name;
+        final List<String> answers = new ArrayList<>();
+        final List<String> complaints = new ArrayList<>();
+        final List<Long> versionsServed = new ArrayList<>();
+        final List<Long> versionsThatMadeWay = new ArrayList<>();
+        Definition definition = Definition.NONE;
+        Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition));
+        double startCpu;
+        double startSleep;
+        long size = 10;
+        int status = 200;
+        boolean stuck;
+
+        /** For which each client takes its reply, once that has begun. */
+        Duration download = Duration.ZERO;
+
+        AppRequest.ReplyKind replies = AppRequest.ReplyKind.PLAIN;
+        long unread;
+
+        private long unreadElsewhere;
+
+        private TestApp(String name) {
+            this.name = name;
+        }
+
+        void visit() {
+            var _ = get("/", STEP);
+        }
+
+        CompletableFuture<String> get(String path, Duration takes) {
+            var visit = new Visit(this, name, path, takes);
+            apps.serve(visit);
+            return visit.outcome;
+        }
+
+        /** A connection that stays open has a message that the app never reads. */
+        void leaveAMessageUnread() {
+            unreadElsewhere = 1;
+        }
+
+        /** A visitor who leaves before the answer. */
+        void hangUp(String hostname) {
+            var visit = new Visit(this, hostname, "/poll", ofSeconds(30));
+            apps.serve(visit);
+            clock.after(ofMillis(100), () -> visit.end("left"));
+        }
+
+        void visitEvery(double seconds) {
+            visit();
+            clock.after(Spans.ofSeconds(seconds), () -> visitEvery(seconds));
+        }
+
+        Run run() {
+            return runs.reversed().stream()
+                    .filter(run -> run.app == this)
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        @Override
+        public AppRef app() {
+            return new AppRef(new AppId("%032x".formatted(name.hashCode())), name);
+        }
+
+        @Override
+        public Tenure tenure() {
+            return TestBox.this;
+        }
+
+        @Override
+        public long generation() {
+            return 1;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return open;
+        }
+
+        @Override
+        public void readState(Consumer<State> reply) {
+            reads.accept(reply);
+        }
+
+        @Override
+        public void commit(byte[] state, Consumer<Commit> outcome) {
+            outcome.accept(Commit.SAVED);
+        }
+
+        @Override
+        public boolean isSaving() {
+            return false;
+        }
+
+        @Override
+        public boolean isStuckSaving(Duration span) {
+            return stuck;
+        }
+
+        @Override
+        public List<String> failedOn() {
+            return List.of();
+        }
+
+        @Override
+        public void cannotStart(long version, Duration took, String why, boolean lacksImage) {
+            complaints.add(why);
+        }
+
+        @Override
+        public void foundNoRoom() {
+            complaints.add("no room");
+        }
+
+        @Override
+        public void started(long version) {}
+
+        @Override
+        public void makesWay(Definition run) {
+            versionsThatMadeWay.add(run.version());
+        }
+
+        @Override
+        public void served(Definition version) {
+            versionsServed.add(version.version());
+        }
+
+        @Override
+        public void forget() {}
+    }
+
+    final class Run implements AppRun {
+        final TestApp app;
+        final RunTenure tenure;
+        double cpu;
+        private final Listener listener;
+        private final LocalTick began = clock.now();
+        private double waited;
+        private boolean gone;
+
+        private Run(RunTenure tenure, Listener listener) {
+            this.tenure = tenure;
+            this.listener = listener;
+            app = app(tenure.app().name());
+            assertThat(awake()).as("a second copy").doesNotContain(app.name);
+            runs.add(this);
+            if (tenure.definition().image().equals(Optional.of("broken"))) {
+                clock.after(ofSeconds(1), () -> exit(Exit.OTHER));
+            } else if (hangs(tenure.definition())) {
+                clock.execute(() -> listener.heldBack(true));
+            } else {
+                clock.execute(listener::started);
+            }
+        }
+
+        void exit(Exit how) {
+            if (!gone) {
+                gone = true;
+                listener.gone(how, "it exited");
+            }
+        }
+
+        private boolean listens() {
+            return !gone && cpu >= app.startCpu && Spans.seconds(clock.now().since(began)) >= app.startSleep;
+        }
+
+        private long bytes() {
+            return listens() ? app.size << 20 : 0;
+        }
+
+        @Override
+        public RunUsage usage() {
+            return measures
+                    ? new RunUsage(Spans.ofSeconds(cpu + 0.001), Spans.ofSeconds(waited), bytes())
+                    : RunUsage.UNKNOWN;
+        }
+
+        @Override
+        public void dial(Consumer<Boolean> listens) {
+            clock.execute(() -> listens.accept(listens()));
+        }
+
+        @Override
+        public void serve(AppRequest request) {
+            clock.after(
+                    ((Visit) request).takes,
+                    () -> ((Visit) request)
+                            .answer(app.status, tenure.definition().version()));
+        }
+
+        @Override
+        public Timer probe(String path, @Nullable AppRequest like, IntConsumer answered) {
+            return clock.after(STEP, () -> answered.accept(app.status));
+        }
+
+        @Override
+        public LongSupplier unreadBytes(@Nullable AppRequest request) {
+            return () -> app.unread + (request == null ? app.unreadElsewhere : 0);
+        }
+
+        @Override
+        public boolean isInsideAgent() {
+            return runsInsideAgent;
+        }
+
+        @Override
+        public void stop() {
+            clock.after(ofMillis(50), () -> exit(Exit.CLEAN));
+        }
+
+        @Override
+        public void kill() {
+            stop();
+        }
+    }
+
+    private final class Visit extends AppRequest {
+        private final TestApp app;
+        private final String path;
+        private final Duration takes;
+        private final CompletableFuture<String> outcome = new CompletableFuture<>();
+        private boolean ended;
+        private int status;
+        private long version;
+
+        Visit(TestApp app, String hostname, String path, Duration takes) {
+            super(TestBox.this, app, new Route(hostname, app.app(), 1, 1, 1, 1));
+            this.app = app;
+            this.path = path;
+            this.takes = takes;
+        }
+
+        void answer(int answered, long ofRun) {
+            status = answered;
+            version = ofRun;
+            if (app.replies == ReplyKind.PLAIN) {
+                noteFinished();
+            }
+            resumeReply();
+        }
+
+        private void end(String how) {
+            if (!ended) {
+                ended = true;
+                app.answers.add(how);
+                outcome.complete(how);
+                noteEnded();
+            }
+        }
+
+        @Override
+        protected boolean isBadGateway() {
+            return status == 502;
+        }
+
+        @Override
+        protected String kind() {
+            return "GET " + path;
+        }
+
+        @Override
+        protected boolean isPatient() {
+            return true;
+        }
+
+        @Override
+        protected boolean takePlace(boolean toWait) {
+            return true;
+        }
+
+        @Override
+        protected Duration edgesReplyTimeout() {
+            return ofSeconds(60);
+        }
+
+        @Override
+        protected boolean hasEnded() {
+            return ended;
+        }
+
+        @Override
+        protected void refuse(Refusal why, String detail) {
+            end(why.text());
+        }
+
+        @Override
+        protected void refuseForApp(String reason, String detail) {
+            end(reason);
+        }
+
+        @Override
+        protected void fail(String why) {
+            end("failed");
+        }
+
+        @Override
+        protected void cutOff() {
+            end("cut off");
+        }
+
+        @Override
+        protected void goAway() {
+            end("gone away");
+        }
+
+        @Override
+        protected void resumeReply() {
+            if (!ended && replyMayLeave()) {
+                noteReply(app.replies);
+                Runnable delivered = () -> end(status + " from version " + version);
+                if (app.download.isZero()) {
+                    delivered.run();
+                } else {
+                    clock.after(app.download, delivered);
+                }
+            }
+        }
+    }
+}

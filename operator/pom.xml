@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>lamplighter</groupId>
+    <artifactId>lamplighter-parent</artifactId>
+    <version>0.6.1</version>
+  </parent>
+  <artifactId>lamplighter-operator</artifactId>
+  <description>What the commands and the API do. It does no I/O.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

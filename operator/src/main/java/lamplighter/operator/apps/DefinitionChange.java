@@ -1,0 +1,358 @@
+package lamplighter.operator.apps;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import lamplighter.operator.OperatorException;
+import lamplighter.operator.Orders;
+import lamplighter.operator.hosts.AppRegistry;
+import lamplighter.operator.hosts.HostChanges;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.Backoff;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.DefinitionKeys;
+import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.DefinitionEdit;
+import lamplighter.protocol.state.binding.Order;
+import lamplighter.protocol.state.binding.SavedState;
+import lamplighter.protocol.state.catalog.AppRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One command's change to one app's definition. Each attempt works out the next version from the binding that it then writes over, so no
+ * other change is lost. Its {@link Intent} says whether it has been made already, or must not be any more.
+ */
+final class DefinitionChange {
+    enum Kind {
+        CREATE,
+        SET,
+        DEPLOY,
+        ROLLBACK
+    }
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
+    private final Context context;
+    private final HostChanges changes;
+    private final AppRegistry registry;
+    private final AppRef app;
+    private final Kind kind;
+    private final SortedMap<String, String> keys;
+    private final Duration limit;
+    private final LocalTick began;
+    private final String request;
+
+    /** Fixed by the first read. */
+    private @Nullable Intent intent;
+
+    /** What must be done before the next attempt, if this one places no order. */
+    private Supplier<CompletableFuture<?>> beforehand = Futures::done;
+
+    private @Nullable Versions ended;
+    private Versions draftedOn = Versions.NONE;
+    private long versionDrafted;
+    private boolean hasSteered;
+    private boolean movedARun;
+    private boolean askedForCopies;
+    private int pauses;
+    private @Nullable LocalTick waitingSince;
+
+    DefinitionChange(
+            Context context,
+            HostChanges changes,
+            AppRegistry registry,
+            AppRef app,
+            Kind kind,
+            SortedMap<String, String> keys,
+            Duration limit) {
+        this.context = context;
+        this.changes = changes;
+        this.registry = registry;
+        this.app = app;
+        this.kind = kind;
+        this.keys = keys;
+        this.limit = limit;
+        began = context.now();
+        // Of two that create an app alike, only one may be told that it is theirs.
+        request = kind == Kind.CREATE ? context.uniqueId() : Intent.requestFor(kind, keys);
+    }
+
+    static OperatorException taken(String name) {
+        return OperatorException.conflict("there is an app " + name + " already");
+    }
+
+    static void refusing(Runnable check) {
+        try {
+            check.run();
+        } catch (IllegalArgumentException e) {
+            throw new OperatorException(OperatorException.Kind.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private CompletableFuture<AppDefinitions.Defined> run() {
+        return registry.read().thenCompose(this::runFrom);
+    }
+
+    CompletableFuture<AppDefinitions.Defined> runFrom(AppRegistry.Read read) {
+        AppRow row = rowIn(read);
+        Order order = deploys()
+                ? new Order.Deploy(app, row.offset(), context.uniqueId())
+                : new Order.Define(app.id(), context.uniqueId());
+        Orders orders = changes.orders();
+        beforehand = Futures::done;
+        return orders.giveWith(
+                        row,
+                        read.catalog(),
+                        order,
+                        began.plus(limit).leftAt(context.now()),
+                        (binding, state, catalog) -> draft(read, binding, state, catalog))
+                .exceptionally(failure -> {
+                    throw explained(Futures.cause(failure));
+                })
+                .thenCompose(answered -> answered.isEmpty()
+                        ? beforehand.get().thenRun(() -> {})
+                        : orders.stateOf(app.id(), answered.get()).thenAccept(state -> judge(state.versions())))
+                .thenCompose(_ -> ended == null ? run() : finish(ended));
+    }
+
+    /** The edits to place with the order, on this very version of the binding. Empty if it is not to be placed. */
+    private Optional<List<DefinitionEdit>> draft(
+            AppRegistry.Read read, Binding binding, SavedState state, long catalog) {
+        Versions versions = state.versions();
+        if (!registry.isAwaited()) {
+            throw OperatorException.unavailable("the change's sender has given it up");
+        } else if (mayHaveMoved(app, catalog, binding)) {
+            return waitWhile("it is being moved", Order.USUAL_LIMIT);
+        } else if (state.hasLoss() && !askedForCopies) {
+            askedForCopies = true;
+            return after(() -> changes.orders().stateOf(app.id(), binding));
+        }
+        intent = intent == null ? new Intent(kind, keys, request, versions) : intent;
+        draftedOn = versions;
+        versionDrafted = 0;
+        if (outcomeIn(versions).isPresent() || (kind == Kind.CREATE && versions.latest() > 0)) {
+            ended = deploys() ? versions : null;
+            return deploys() ? after(Futures::done) : Optional.of(List.of());
+        } else if (versions.deploying() != null) {
+            return waitWhile("another deploy is under way", limit);
+        }
+        Optional<String> overtaken = versions.mayRun() ? intent.overtakenIn(versions) : Optional.empty();
+        if (overtaken.isPresent()) {
+            return after(() -> steerBack(versions.current().constraint()).thenRun(() -> {
+                throw OperatorException.conflict(
+                        "app %1$s was left alone, since %2$s; see 'lamplighter apps show %1$s', and repeat the command if you still mean it"
+                                .formatted(app, overtaken.get()));
+            }));
+        }
+        Definition next = next(state);
+        // An interrupted command may have left the app in a slot of another class, whatever its keys say.
+        boolean needsItsPlace = deploys()
+                || (kind == Kind.SET
+                        && !next.constraint().equals(versions.current().constraint()));
+        if (kind == Kind.SET && versions.mayRun() && versions.takeBack().isEmpty() && next.runsAs(versions.current())) {
+            return Optional.of(List.of());
+        } else if (!rowIn(read).defined()) {
+            return after(() -> state.isDefined() ? registry.markDefined(app) : storeEmptyRecord(read));
+        } else if (needsItsPlace && !isSteered(read, next.constraint())) {
+            hasSteered = true;
+            boolean mayEndAnOlderRun = deploys() && versions.status() == Versions.Status.UNTRIED;
+            movedARun |= mayEndAnOlderRun;
+            return after(() ->
+                    (mayEndAnOlderRun ? tellOfMove(true) : Futures.done()).thenCompose(_ -> steer(next.constraint())));
+        } else if (deploys() && binding.holder(read.roster()) == null) {
+            return waitWhile("no box has its slot", Order.USUAL_LIMIT);
+        } else if (needsItsPlace && !new Placed(binding, read.roster()).suitsItsClass()) {
+            return waitWhile("its slot has not reached a box that it may use", limit);
+        }
+        versionDrafted = next.version();
+        waitingSince = null;
+        Versions.Attempt attempt = intent.attempt(next);
+        return Optional.of(
+                switch (kind) {
+                    case CREATE -> List.of(new DefinitionEdit.Replace(app, Versions.AWAITED.set(attempt)));
+                    case SET -> List.of(new DefinitionEdit.SetNext(app, attempt));
+                    case DEPLOY, ROLLBACK -> List.of(new DefinitionEdit.BeginDeploy(app, attempt));
+                });
+    }
+
+    /** Comes before the row's mark. A recovery takes a marked app with no record for one that has lost its definition. */
+    private CompletableFuture<?> storeEmptyRecord(AppRegistry.Read read) {
+        var nothing = new DefinitionEdit.SetNext(app, new Versions.Attempt("", Definition.NONE, false, null));
+        return changes.orders()
+                .giveWith(
+                        rowIn(read),
+                        read.catalog(),
+                        new Order.Define(app.id(), context.uniqueId()),
+                        began.plus(limit).leftAt(context.now()),
+                        (binding, state, catalog) -> state.isDefined() || mayHaveMoved(app, catalog, binding)
+                                ? Optional.empty()
+                                : Optional.of(List.of(nothing)));
+    }
+
+    static boolean mayHaveMoved(AppRef app, long catalog, Binding binding) {
+        return binding.fenceOf(app.id()) > catalog
+                || binding.orders().stream()
+                        .anyMatch(order -> order instanceof Order.Adopt adopt
+                                && adopt.app().equals(app.id()));
+    }
+
+    private Definition next(SavedState state) {
+        Versions versions = state.versions();
+        if (kind != Kind.CREATE && (versions.status() == Versions.Status.LOST || (deploys() && state.lost()))) {
+            throw OperatorException.conflict(
+                    "the bucket has lost app %1$s; restore it with 'lamplighter restore DIR --lost-only', or accept the loss with 'lamplighter apps confirm-lost %1$s'"
+                            .formatted(app));
+        } else if (deploys() && !versions.mayRun()) {
+            throw OperatorException.conflict(
+                    "app %1$s has no definition to go back to; give it one with 'lamplighter apps set %1$s'"
+                            .formatted(app));
+        }
+        long version = versions.latest() + 1;
+        if (kind == Kind.ROLLBACK) {
+            Definition target = versions.earlier();
+            if (target == null) {
+                throw OperatorException.conflict("no earlier version of app %s has served".formatted(app));
+            }
+            return new Definition(version, target.keys(), target.digest());
+        }
+        Definition next = versions.current().with(version, keys);
+        refusing(() -> DefinitionKeys.checkWhole(next));
+        return kind == Kind.DEPLOY && keys.isEmpty() ? next.pinnedTo(null) : next;
+    }
+
+    /** An order also vanishes with a binding that is lost and written back, so only the log says that its edit was made. */
+    private void judge(Versions versions) {
+        boolean isPastTheLog = versions.mayHaveForgotten(versionDrafted);
+        if (versionDrafted == 0) {
+            ended = ended == null ? draftedOn : ended; // The app may have left this slot since.
+        } else if (outcomeIn(versions).isPresent() || (!deploys() && isPastTheLog)) {
+            ended = versions;
+        } else if (isPastTheLog) {
+            throw OperatorException.unavailable(
+                    "app %1$s has changed too often since to tell how this ended; see 'lamplighter apps show %1$s'"
+                            .formatted(app));
+        }
+    }
+
+    private Optional<Versions.Outcome> outcomeIn(Versions versions) {
+        return requireNonNull(intent).outcomeIn(versions);
+    }
+
+    private CompletableFuture<AppDefinitions.Defined> finish(Versions versions) {
+        Optional<Versions.Outcome> outcome = outcomeIn(versions);
+        return (kind == Kind.CREATE
+                        ? registry.markDefined(app)
+                        : steerBack(versions.current().constraint()))
+                .thenApply(_ -> {
+                    if (kind == Kind.CREATE && outcome.isEmpty()) {
+                        throw taken(app.name());
+                    }
+                    outcome.filter(last -> last.ending() != Versions.Ending.APPLIED)
+                            .ifPresent(last -> {
+                                throw new OperatorException(
+                                        OperatorException.Kind.FAILED,
+                                        "version %d of app %s did not become ready, and %s: %s"
+                                                .formatted(
+                                                        last.version(),
+                                                        app,
+                                                        whatStays(versions, last),
+                                                        last.ending() == Versions.Ending.DIED
+                                                                ? "two boxes died while it was being tried"
+                                                                : last.cause()));
+                            });
+                    return new AppDefinitions.Defined(app, versions);
+                });
+    }
+
+    private static String whatStays(Versions versions, Versions.Outcome failed) {
+        long version = versions.current().version();
+        if (versions.status() == Versions.Status.UNTRIED) {
+            return "version %d, which has yet to serve, stays for its next run".formatted(version);
+        }
+        return (version > failed.version()
+                        ? "version %d takes back what 'apps set' stored, so the next deploy needs keys or a new set"
+                        : "version %d stays")
+                .formatted(version);
+    }
+
+    /** The slot's class may not be what was stored in the end: a deploy has failed, or another command has had a say. */
+    private CompletableFuture<?> steerBack(Constraint stored) {
+        if (!hasSteered && keys.keySet().stream().noneMatch(DefinitionKeys::places)) {
+            return Futures.done();
+        }
+        return registry.read()
+                .thenCompose(read -> isSteered(read, stored) ? Futures.done() : steer(stored))
+                .thenCompose(_ -> movedARun ? tellOfMove(false) : Futures.done());
+    }
+
+    /** Only the app's box knows whether it has a run, which is to come back if the deploy fails. */
+    private CompletableFuture<Void> tellOfMove(boolean begins) {
+        var order = new Order.Define(app.id(), context.uniqueId(), begins);
+        return registry.read()
+                .thenCompose(read -> changes.orders().give(rowIn(read).slot(), order, Order.USUAL_LIMIT))
+                .thenRun(() -> {});
+    }
+
+    private boolean isSteered(AppRegistry.Read read, Constraint constraint) {
+        return read.roster().classOf(rowIn(read).slot()).constraint().equals(constraint);
+    }
+
+    private CompletableFuture<Void> steer(Constraint constraint) {
+        return ClassMove.steer(context, changes, app, constraint)
+                .thenCompose(slot -> ClassMove.awaitBox(context, slot));
+    }
+
+    private Optional<List<DefinitionEdit>> after(Supplier<CompletableFuture<?>> step) {
+        beforehand = step;
+        return Optional.empty();
+    }
+
+    private Optional<List<DefinitionEdit>> waitWhile(String obstacle, Duration patience) {
+        Duration pause = Spans.min(LONGEST_PAUSE, Backoff.doubling(FIRST_PAUSE, ++pauses));
+        waitingSince = waitingSince == null ? context.now() : waitingSince;
+        // A little before the limit, while it is still known why.
+        if (context.elapsed(waitingSince, patience)
+                || context.elapsed(began, limit.minus(LONGEST_PAUSE.multipliedBy(2)))) {
+            throw OperatorException.unavailable(
+                    "app %s could not be changed in time, since %s; try again".formatted(app, obstacle));
+        }
+        return after(() -> Futures.sleep(context, pause));
+    }
+
+    private RuntimeException explained(Throwable failure) {
+        if (failure instanceof OperatorException cause
+                && cause.kind() == OperatorException.Kind.UNAVAILABLE
+                && versionDrafted > 0) {
+            return new OperatorException(
+                    cause.kind(),
+                    "version %d may yet take effect, as 'lamplighter apps show %s' will say: %s"
+                            .formatted(versionDrafted, app, cause.getMessage()));
+        }
+        return new CompletionException(failure);
+    }
+
+    private AppRow rowIn(AppRegistry.Read read) {
+        AppRow row = read.app();
+        if (row == null || !row.id().equals(app.id())) {
+            throw OperatorException.notFound("app %s was deleted while this ran".formatted(app));
+        }
+        return row;
+    }
+
+    private boolean deploys() {
+        return kind == Kind.DEPLOY || kind == Kind.ROLLBACK;
+    }
+}

@@ -1,0 +1,133 @@
+package lamplighter.operator.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import lamplighter.operator.Progress;
+import lamplighter.operator.recovery.Rebuild;
+import lamplighter.operator.recovery.Recovery;
+import lamplighter.operator.recovery.Replacement;
+import lamplighter.operator.recovery.RiderPolicy;
+import lamplighter.operator.recovery.SettledRows;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.KeyId;
+import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.binding.SavedState;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.Buckets;
+import lamplighter.protocol.state.roster.RosterChoices;
+
+/**
+ * Makes a bucket hold a backup's fleet, whatever it held before, or if it held nothing. The whole backup is checked before
+ * anything is touched. The rest is a {@link Recovery}, so the fleet is fenced first, and stays halted until all is loaded.
+ */
+public final class Restore implements Replacement {
+    /**
+     * @param at when the backup began
+     * @param keys those that its apps need for their secrets
+     */
+    public record Result(StoreTime at, Recovery.Result recovery, List<String> keys) {}
+
+    private final BackupReader backup;
+    private final NeededKeys keys;
+    private final Function<Context, CompletableFuture<Optional<String>>> objection;
+
+    private Restore(
+            BackupReader backup, NeededKeys keys, Function<Context, CompletableFuture<Optional<String>>> objection) {
+        this.backup = backup;
+        this.keys = keys;
+        this.objection = objection;
+    }
+
+    /** Reads the whole backup, and throws unless it is as it was written. */
+    public static Restore of(Archive archive, Progress progress) {
+        var backup = new BackupReader(archive);
+        backup.verify(progress);
+        return new Restore(backup, NeededKeys.of(backup), _ -> CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    /** One that knows its bucket's address, and so can ask the backup's {@link Origin}. */
+    public Restore into(BucketAddress target, Buckets buckets) {
+        BucketAddress origin = backup.fleet().origin();
+        return origin == null
+                ? this
+                : new Restore(backup, keys, context -> new Origin(origin, buckets).objectionTo(target, context));
+    }
+
+    public static CompletableFuture<Result> run(
+            Context context, Archive archive, RiderPolicy policy, Progress progress) {
+        return Futures.done().thenCompose(_ -> of(archive, progress).run(context, policy, progress));
+    }
+
+    public CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
+        return keys.requireHeld(context)
+                .thenCompose(_ -> Recovery.replacing(context, this, policy, progress))
+                .thenApply(recovery -> new Result(
+                        backup.fleet().at(),
+                        recovery,
+                        keys.apps().keySet().stream().map(KeyId::toString).toList()));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> objectionToANewCluster(Context context) {
+        return objection.apply(context);
+    }
+
+    @Override
+    public RosterChoices choices() {
+        return backup.fleet().choices();
+    }
+
+    @Override
+    public Optional<StoreTime> noRidersAt() {
+        return Optional.ofNullable(backup.fleet().noRidersAt());
+    }
+
+    @Override
+    public CompletableFuture<Void> load(Rebuild rebuild) {
+        Manifest.Fleet fleet = backup.fleet();
+        var rows = new SettledRows();
+        backup.eachRow(row -> rows.add(row instanceof AppRow app ? app.withDefined(app.isBeingCreated()) : row));
+        var newcomers = new HashMap<Integer, Map<AppId, SavedState>>();
+        backup.states(Manifest.NEWCOMERS)
+                .forEach((id, state) -> newcomers
+                        .computeIfAbsent(requireNonNull(rows.app(id)).slot(), _ -> new HashMap<>())
+                        .put(id, state));
+        rebuild.stayAbove(fleet.highest());
+        return rebuild.eachSlot(
+                        fleet.slots(),
+                        "Writing slots",
+                        slot -> load(rebuild, rows, slot, newcomers.getOrDefault(slot, Map.of())))
+                .thenCompose(
+                        _ -> rebuild.writeCatalog(rows, fleet.slotLimit(), fleet.splitting(), fleet.appsEver(), true));
+    }
+
+    private CompletableFuture<Void> load(
+            Rebuild rebuild, SettledRows rows, int slot, Map<AppId, SavedState> newcomers) {
+        var states = new HashMap<>(newcomers);
+        states.putAll(backup.states(slot));
+        var kept = new HashMap<AppId, SavedState>();
+        states.forEach((id, state) -> {
+            AppRow app = rows.app(id);
+            if (app != null) { // Otherwise it was deleted while the backup was made.
+                rows.place(app, slot, state.isDefined(), state.versions().status() == Versions.Status.AWAITED);
+                kept.put(id, state);
+                if (state.hasLoss()) {
+                    rebuild.noteLost(app.name(), slot);
+                } else if (state.awaitsOperator()) {
+                    rebuild.noteRefused(slot);
+                }
+            }
+        });
+        return rebuild.load(slot, kept);
+    }
+}

@@ -1,0 +1,126 @@
+package lamplighter.operator.hosts;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import lamplighter.operator.OperatorException;
+import lamplighter.operator.Progress;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** One command's dealings with the catalog over the app of one name. They share reads and commits with the process's other changes. */
+public final class AppRegistry {
+    /** @param catalog the version that was read */
+    public record Read(@Nullable AppRow app, long catalog, Roster roster) {}
+
+    private final HostChanges changes;
+    private final CatalogWriter writer;
+    private final FirstRead firstRead;
+    private final BooleanSupplier awaited;
+    private final String name;
+    private @Nullable AppRow atFirst;
+
+    AppRegistry(HostChanges changes, CatalogWriter writer, FirstRead firstRead, BooleanSupplier awaited, String name) {
+        this.changes = changes;
+        this.writer = writer;
+        this.firstRead = firstRead;
+        this.awaited = awaited;
+        this.name = name;
+    }
+
+    /** Why nothing else may be done with an app that {@link AppRow#isBeingCreated}. */
+    public static String unfinished(AppRow app) {
+        return "app %s is still being created; if that was interrupted, create it again or delete it"
+                .formatted(app.name());
+    }
+
+    /** Whether whoever gave the command still waits for its answer. */
+    public boolean isAwaited() {
+        return awaited.getAsBoolean();
+    }
+
+    /** The app, once any move or deletion of it that was under way is over. */
+    public CompletableFuture<Read> read() {
+        return edit(draft ->
+                        new Read(draft.stored().app(name), draft.stored().head().version(), writer.roster()))
+                .thenCompose(read -> read.app() != null && read.app().isUnsettled()
+                        ? changes.settle(List.of(read.app())).thenCompose(_ -> read())
+                        : completedFuture(read));
+    }
+
+    /**
+     * Completes with the app that has the name. That has this id, unless there was one already.
+     *
+     * @param defined whether it is to take no hostname until {@link #markDefined}
+     * @param constraint is asked before anything is changed, and may refuse
+     */
+    public CompletableFuture<Read> create(AppId id, boolean defined, Function<Roster, Constraint> constraint) {
+        return writer.edit(Stream.of(name), Progress.NONE, draft -> {
+                    refuseIfMadeAndDeleted(draft);
+                    if (draft.app(name) == null) {
+                        draft.createApp(name, id, constraint.apply(writer.roster()));
+                        draft.put(requireNonNull(draft.app(name)).withDefined(defined));
+                    }
+                    return new Read(draft.app(name), draft.stored().head().version(), writer.roster());
+                })
+                .thenCompose(read -> requireNonNull(read.app()).isDeleting()
+                        ? changes.settle(List.of(read.app())).thenCompose(_ -> create(id, defined, constraint))
+                        : completedFuture(read));
+    }
+
+    /** Such an app may have been this command's, or its repeat's. To make another would bring a deleted customer back. */
+    private void refuseIfMadeAndDeleted(CatalogDraft draft) {
+        noteRead(draft);
+        for (Row row : draft.rows(name)) {
+            // A move leaves a row that is gone too.
+            if (row instanceof AppRow app
+                    && firstRead.isLater(app)
+                    && draft.app(app.ref()) == null
+                    && (atFirst == null || !atFirst.id().equals(app.id()))) {
+                throw OperatorException.conflict("app %s was deleted while this ran".formatted(name));
+            }
+        }
+    }
+
+    /** The app may now run with no hostname, so it is no longer new: a raise must tell its slot. */
+    public CompletableFuture<?> markDefined(AppRef ref) {
+        return edit(draft -> {
+            AppRow app = draft.app(ref);
+            if (app != null && !app.isDeleting() && (!app.defined() || app.isBeingCreated())) {
+                draft.put(
+                        app.with(app.status() == AppRow.Status.NEW ? AppRow.Status.LIVE : app.status(), draft.version())
+                                .withDefined(true));
+                if (app.status() == AppRow.Status.NEW && !app.defined()) {
+                    draft.raise(name); // An import may have given it the id of an app that has run.
+                }
+            }
+            return true;
+        });
+    }
+
+    private void noteRead(CatalogDraft draft) {
+        if (firstRead.note(draft)) {
+            atFirst = draft.stored().app(name);
+        }
+        if (firstRead.mayHavePassedOn(draft, atFirst)) {
+            throw OperatorException.conflict(FirstRead.passedOn("app " + name));
+        }
+    }
+
+    private <T> CompletableFuture<T> edit(Function<CatalogDraft, T> change) {
+        return writer.edit(Stream.of(name), Progress.NONE, draft -> {
+            noteRead(draft);
+            return change.apply(draft);
+        });
+    }
+}

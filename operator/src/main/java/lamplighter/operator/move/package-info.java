@@ -1,0 +1,2 @@
+/** {@code cluster move}: the operator's part in taking a running cluster to another bucket. */
+package lamplighter.operator.move;

@@ -1,0 +1,21 @@
+package lamplighter.operator.recovery;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.roster.RosterChoices;
+
+/** What a {@link Recovery} restarts the fleet with, in place of all that the bucket holds. */
+public interface Replacement {
+    /** Writes every binding and then the catalog. It is called again if a late write gets in its way. */
+    CompletableFuture<Void> load(Rebuild rebuild);
+
+    /** Why a bucket that holds no cluster must not be given this one. */
+    CompletableFuture<Optional<String>> objectionToANewCluster(Context context);
+
+    RosterChoices choices();
+
+    /** When the fleet was known to have no box that may ride out an outage. */
+    Optional<StoreTime> noRidersAt();
+}

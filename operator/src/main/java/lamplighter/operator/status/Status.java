@@ -1,0 +1,243 @@
+package lamplighter.operator.status;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import lamplighter.operator.Progress;
+import lamplighter.operator.Session;
+import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.recovery.LostApps;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.binding.SavedState;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.Catalog;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.catalog.Mapping;
+import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.SlotCounts;
+import lamplighter.protocol.state.cluster.Deadlines;
+import lamplighter.protocol.state.link.ReachReports;
+import lamplighter.protocol.state.roster.Member;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.warden.placement.Headroom;
+
+/**
+ * Whether every hostname has exactly one live owner. It goes by the catalog's counts, so it reads only a few pages of
+ * any catalog. A quiet fleet costs one more read per box, and no binding.
+ *
+ * @param hostnames those that are granted
+ * @param darkHostnames a lower bound if some slots are unread
+ * @param movingHostnames those that are between owners for the moment of a planned move. They do not count as dark.
+ * @param movingSlots slots that are not yet with their heirs
+ * @param unreadSlots doubtful slots that were left unread, because the answer was already no
+ * @param examples the first few dark hostnames
+ * @param lostApps the names of the {@link LostApps}
+ * @param refusedApps those that no box would start, by name, with the reason
+ */
+public record Status(
+        Roster roster,
+        CatalogHead catalog,
+        List<BoxReport> boxes,
+        long hostnames,
+        long darkHostnames,
+        long movingHostnames,
+        int movingSlots,
+        int unreadSlots,
+        List<Listing.Entry> examples,
+        List<String> lostApps,
+        SortedMap<String, String> refusedApps,
+        ReachReports reach,
+        List<String> edgeAdvice,
+        StoreTime now) {
+    /** Bindings read between two looks at whether a dark hostname has turned up. */
+    private static final int ROUND = 512;
+
+    private static final int EXAMPLES = 5;
+
+    /** The hostnames of further dark slots are only counted. */
+    private static final int MOST_READ = 20_000;
+
+    public static CompletableFuture<Status> read(Context context, Progress progress) {
+        return Session.once(context, session -> {
+            var head = session.catalogs().head();
+            var _ = session.refreshRoster(); // The read that counts is then a single call.
+            var names = PageCheck.run(session, head)
+                    .thenCompose(catalog -> session.catalogs().following(catalog, Listing::neededForMoving));
+            var lost = LostApps.refused(session);
+            // The catalog comes first: its slots were opened before it was written.
+            return head.handle((_, _) -> true)
+                    .thenCompose(_ -> session.rosterEvenIfHalted())
+                    .thenCompose(_ -> OwnerSurvey.begin(session, progress))
+                    .thenCompose(survey -> names.thenCompose(
+                            catalog -> lost.thenCompose(apps -> round(session, survey, catalog, catalog, apps))));
+        });
+    }
+
+    public boolean allServed() {
+        return !hasDark();
+    }
+
+    /** The boxes that have a beat. */
+    public List<BoxReport> beating() {
+        return boxes.stream().filter(box -> box.beat() != null).toList();
+    }
+
+    /** The boxes that have left the roster, and may be serving still. */
+    public List<BoxIncarnation> unconfirmed() {
+        return roster.unconfirmed().stream()
+                .map(BoxIncarnation::of)
+                .sorted(Comparator.comparing(BoxIncarnation::box))
+                .toList();
+    }
+
+    /** Those that their boxes report, unless they are {@link #refusedApps} anyway. */
+    public List<Traffic.App> failingApps() {
+        return boxes.stream()
+                .flatMap(box -> box.failingApps().stream().map(load -> new Traffic.App(load, box)))
+                .filter(app -> !refusedApps.containsKey(app.load().app()))
+                .toList();
+    }
+
+    /** Whether every app would also answer. */
+    public boolean allWell() {
+        return allServed() && failingApps().isEmpty() && refusedApps.isEmpty() && lostApps.isEmpty();
+    }
+
+    /** Which deadline the fleet could miss, if it has outgrown its budget, and the budget that would do. */
+    public Optional<String> overBudget() {
+        return new Deadlines(roster.timings(), roster.slots()).objection();
+    }
+
+    /** The boxes that beat, and cannot write bindings. */
+    public List<String> stuckBoxes() {
+        return roster.members().stream()
+                .filter(Member::isStuck)
+                .map(Member::box)
+                .sorted()
+                .toList();
+    }
+
+    public List<Headroom.Pool> pools() {
+        return Headroom.pools(roster, BoxReport.usageAmong(boxes));
+    }
+
+    private boolean hasDark() {
+        return darkHostnames > 0 || roster.halt() != null;
+    }
+
+    /** Whether every slot is also where the roster wants it. */
+    public boolean settled() {
+        return !hasDark() && movingHostnames == 0 && movingSlots == 0 && unreadSlots == 0;
+    }
+
+    private static CompletableFuture<Status> round(
+            Session session,
+            OwnerSurvey survey,
+            Catalog earlier,
+            Catalog names,
+            SortedMap<AppRow, SavedState> lostApps) {
+        return survey.resolve(ROUND).thenCompose(_ -> {
+            var dark = new TreeMap<Integer, SlotStatus>();
+            var refused = new HashMap<Integer, String>();
+            for (int slot = 0; slot < survey.roster().slots(); slot++) {
+                SlotStatus slotStatus = survey.slotStatus(slot);
+                if (slotStatus != null && slotStatus.isDark()) {
+                    dark.put(slot, slotStatus);
+                } else if (slotStatus != null && slotStatus.refusal() != null) {
+                    refused.put(slot, slotStatus.refusal());
+                }
+            }
+            StoreTime now = session.rosters().storeNow();
+            Set<Integer> read = worthReading(dark, earlier.head().counts(), now);
+            List<Range> ranges = Stream.concat(read.stream(), refused.keySet().stream())
+                    .map(Range::ofSlot)
+                    .toList();
+            return session.catalogs().pages(earlier, ranges).thenCompose(catalog -> {
+                var unowned = new LinkedHashMap<Mapping, SlotStatus>();
+                Mapping.among(catalog.rowsOfSlots(read)).stream()
+                        .filter(mapping -> !mapping.isMoving())
+                        .forEach(mapping -> unowned.put(
+                                mapping, requireNonNull(dark.get(mapping.host().slot()))));
+                List<Mapping> moving = Listing.moving(names).toList();
+                Map<Integer, Long> movingBySlot =
+                        moving.stream().collect(Collectors.groupingBy(Mapping::slot, Collectors.counting()));
+                Map<Boolean, Long> countedByMoving = dark.entrySet().stream()
+                        .filter(slot -> !read.contains(slot.getKey()))
+                        .collect(Collectors.partitioningBy(
+                                slot -> slot.getValue().isMoving(false, now),
+                                Collectors.summingLong(slot -> Math.max(
+                                        0,
+                                        catalog.head().counts().hostnamesIn(slot.getKey())
+                                                - movingBySlot.getOrDefault(slot.getKey(), 0L)))));
+                long countedDark = countedByMoving.getOrDefault(false, 0L);
+                if (countedDark == 0 && darkAmong(unowned, now).isEmpty() && survey.doubtful() > 0) {
+                    return survey.reconsider().thenCompose(_ -> round(session, survey, catalog, names, lostApps));
+                }
+                moving.forEach(mapping -> unowned.put(mapping, SlotStatus.moving(mapping, names.head())));
+                List<Listing.Entry> entries = darkAmong(unowned, now);
+                var refusedApps = new TreeMap<String, String>();
+                catalog.rowsOfSlots(refused.keySet()).stream()
+                        .filter(row -> row instanceof AppRow app && !app.isDeleting())
+                        .forEach(app -> refusedApps.put(app.name(), refused.get(app.slot())));
+                lostApps.forEach((app, state) -> {
+                    if (!state.hasLoss()) {
+                        refusedApps.put(
+                                app.name(),
+                                SlotStatus.undefined(app.name(), false).whyDark());
+                    }
+                });
+                return completedFuture(new Status(
+                        survey.roster(),
+                        catalog.head(),
+                        survey.boxes(),
+                        names.head().hostnames(),
+                        entries.size() + countedDark,
+                        countedByMoving.getOrDefault(true, 0L) + unowned.size() - entries.size(),
+                        survey.moving(),
+                        survey.doubtful(),
+                        entries.stream().limit(EXAMPLES).toList(),
+                        LostApps.lostAmong(lostApps).stream().map(AppRow::name).toList(),
+                        refusedApps,
+                        survey.reach(),
+                        EdgeAdvice.on(survey),
+                        now));
+            });
+        });
+    }
+
+    /** Those that are not just moving go first, since they give the examples. */
+    private static Set<Integer> worthReading(SortedMap<Integer, SlotStatus> dark, SlotCounts counts, StoreTime now) {
+        var read = new TreeSet<Integer>();
+        long hostnames = 0;
+        for (var slot : dark.entrySet().stream()
+                .sorted(Comparator.comparing(one -> one.getValue().isMoving(false, now)))
+                .toList()) {
+            if (hostnames < MOST_READ) {
+                read.add(slot.getKey());
+                hostnames += counts.hostnamesIn(slot.getKey());
+            }
+        }
+        return read;
+    }
+
+    private static List<Listing.Entry> darkAmong(Map<Mapping, SlotStatus> unowned, StoreTime now) {
+        return unowned.entrySet().stream()
+                .filter(entry -> !entry.getValue().isMoving(entry.getKey().app().offset() > 0, now))
+                .map(entry -> new Listing.Entry(entry.getKey().host(), entry.getValue()))
+                .toList();
+    }
+}

@@ -1,9 +1,0 @@
-/**
- * The life of the apps on one box: when each wakes, is ready, sleeps, has failed or must stop, and what becomes of its
- * requests meanwhile. It runs on the box's traffic thread, never on the protocol thread, so no load can delay a beat.
- *
- * <p>Processes and sockets lie behind {@link lamplighter.protocol.agent.apps.AppRun},
- * {@link lamplighter.protocol.agent.apps.AppRequest} and {@link lamplighter.protocol.agent.apps.AppGuard}, which the
- * box and the simulator each implement.
- */
-package lamplighter.protocol.agent.apps;

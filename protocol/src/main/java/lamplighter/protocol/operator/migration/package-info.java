@@ -1,4 +1,0 @@
-/**
- * Commands about the cluster and its boxes: making it, changing its settings, and emptying a box.
- */
-package lamplighter.protocol.operator.migration;

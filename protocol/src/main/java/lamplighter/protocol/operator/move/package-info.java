@@ -1,2 +1,0 @@
-/** {@code cluster move}: the operator's part in taking a running cluster to another bucket. */
-package lamplighter.protocol.operator.move;
