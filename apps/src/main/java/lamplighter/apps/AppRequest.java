@@ -289,7 +289,7 @@ public abstract class AppRequest {
     final void turnAway(Refusal why) {
         boolean passes = why == Refusal.WAKING || why == Refusal.BUCKET_AWAY || why == Refusal.LEASE_LAPSED;
         if (passes && recipient != null && !mayGoBack() && !hasEnded()) {
-            recipient.keep(this);
+            recipient.visitors.keep(this);
             return;
         }
         comesAgain = why != Refusal.OVERLOADED && mayGoBack();

@@ -30,16 +30,16 @@ final class AppUsage {
 
     void add(AppRequest request) {
         requests.add(request);
-        app.footprint().asked(clock.now());
+        app.footprint.asked(clock.now());
     }
 
     void remove(AppRequest request) {
         if (request.comesAgain()) {
-            app.footprint().gaveBack(clock.now());
+            app.footprint.gaveBack(clock.now());
         } else if (request.isWithApp()) {
-            app.footprint().served(clock.now());
+            app.footprint.served(clock.now());
         } else {
-            app.footprint().refused(clock.now());
+            app.footprint.refused(clock.now());
         }
         requests.remove(request);
         lastAsked = clock.now();
@@ -64,11 +64,11 @@ final class AppUsage {
                 tenure.app().id(),
                 tenure.tenure().slot(),
                 // Placement takes an app with no requests for one that would sleep to make room.
-                (int) Math.max(Math.round(app.perMinute()), app.isAlwaysOn() || app.asksToStayAwake() ? 1 : 0),
+                (int) Math.max(Math.round(app.demand.perMinute()), app.isAlwaysOn() || app.asksToStayAwake() ? 1 : 0),
                 requests.size(),
                 (int) Math.max(lasting, app.asksToStayAwake() ? 1 : 0),
-                app.takesRoom() ? app.uses() : Resources.NONE,
-                app.takesRoom() ? app.startCpu().toMillis() : 0,
+                app.takesRoom() ? app.demand.uses() : Resources.NONE,
+                app.takesRoom() ? app.demand.startCpu().toMillis() : 0,
                 app.takesRoom() && (app.isStarting() || !app.isAwake()),
                 app.takesRoom() ? tenure.routed() : null,
                 trouble,

@@ -55,7 +55,7 @@ final class Displacement {
     List<App> makeWay(App app, Collection<App> awake, long bytes) {
         shutOut.removeIf(other -> other.equals(app) || !other.isTurnedAway());
         List<Tenant> tenants = inOrder(awake, Activity.Use.IN_USE);
-        double bid = app.isAlwaysOn() ? Double.MAX_VALUE : app.usualRate();
+        double bid = app.isAlwaysOn() ? Double.MAX_VALUE : app.demand.usualRate();
         List<App> leaving = outbid(tenants, bid, bytes, 0)
                 .or(() -> outbidTogether(tenants, bid, bytes))
                 .or(() -> outbid(
@@ -123,7 +123,7 @@ final class Displacement {
                     && tenant.price()
                             <= bid
                                     + fitting.stream()
-                                            .mapToDouble(App::usualRate)
+                                            .mapToDouble(other -> other.demand.usualRate())
                                             .sum()) {
                 fitting.forEach(shutOut::remove);
                 return Optional.of(List.of(tenant.app()));
@@ -134,7 +134,7 @@ final class Displacement {
 
     private List<Tenant> inOrder(Collection<App> awake, Activity.Use most) {
         return awake.stream()
-                .map(app -> new Tenant(app, app.use(), app.usualRate(), sizes.applyAsLong(app)))
+                .map(app -> new Tenant(app, app.demand.use(), app.demand.usualRate(), sizes.applyAsLong(app)))
                 .filter(tenant -> tenant.use().compareTo(most) <= 0)
                 .sorted(Comparator.comparing(Tenant::use).thenComparingDouble(Tenant::perMinute))
                 .toList();

@@ -20,6 +20,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
@@ -264,8 +265,8 @@ public final class HostedApps implements Apps {
     }
 
     @Override
-    public void wake(AppTenure app, int perMinute) {
-        whileOpen(app.tenure(), slotApps -> slotApps.wake(app, perMinute));
+    public void wake(AppTenure app, Want reason, int perMinute) {
+        whileOpen(app.tenure(), slotApps -> slotApps.wake(app, reason, perMinute));
     }
 
     @Override

@@ -78,13 +78,13 @@ final class Room {
         Verdict admit(App app, Definition version) {
             Verdict verdict = admit(app, version, needOf(app));
             // A margin is only a guess. Each try without it either works or raises the least.
-            boolean lacksOnlyMargin = app.leastBytes() < free && free < app.neededBytes();
+            boolean lacksOnlyMargin = app.demand.leastBytes() < free && free < app.demand.neededBytes();
             return verdict == Verdict.NO_ROOM && lacksOnlyMargin ? admit(app, version, free) : verdict;
         }
 
         private Verdict admit(App app, Definition version, long need) {
             // One that is only restarting may be as tight as it was. Alone, it may have whatever there is.
-            long lacking = awake.isEmpty() && app.neededBytes() <= machine.memoryBytes()
+            long lacking = awake.isEmpty() && app.demand.neededBytes() <= machine.memoryBytes()
                     ? 0
                     : need - free - (app.isReturning() ? slack() / 2 : 0);
             LocalTick now = traffic.now();
@@ -156,7 +156,7 @@ final class Room {
         if (!isBounded()) {
             return 0;
         }
-        long held = awake.stream().mapToLong(App::heldBytes).sum();
+        long held = awake.stream().mapToLong(app -> app.demand.heldBytes()).sum();
         return Math.max(1, Math.min(machine.memoryBytes(), held + machine.freeMemoryBytes()) - slack());
     }
 
@@ -173,7 +173,7 @@ final class Room {
         looking = false;
         long[] sizes = LongStream.concat(
                         LongStream.of(FIRST_GUESS),
-                        awake.stream().filter(app -> !app.isStarting()).mapToLong(App::heldBytes))
+                        awake.stream().filter(app -> !app.isStarting()).mapToLong(app -> app.demand.heldBytes()))
                 .filter(bytes -> bytes > 0)
                 .sorted()
                 .toArray();
@@ -189,8 +189,9 @@ final class Room {
     /** A start that has far outgrown its reservation is taken to grow by half again. */
     private long overrun() {
         return reservations.entrySet().stream()
-                .filter(start -> start.getKey().isStarting() && start.getKey().heldBytes() > 2 * start.getValue())
-                .mapToLong(start -> start.getKey().heldBytes() / 2)
+                .filter(start ->
+                        start.getKey().isStarting() && start.getKey().demand.heldBytes() > 2 * start.getValue())
+                .mapToLong(start -> start.getKey().demand.heldBytes() / 2)
                 .sum();
     }
 
@@ -202,13 +203,13 @@ final class Room {
     /** What starts of a known size have yet to take. A guess only keeps other starts out. */
     private long owed() {
         return reservations.keySet().stream()
-                .filter(app -> app.isStarting() && !app.isEnding() && app.neededBytes() > 0)
+                .filter(app -> app.isStarting() && !app.isEnding() && app.demand.neededBytes() > 0)
                 .mapToLong(this::untaken)
                 .sum();
     }
 
     private long untaken(App app) {
-        return Math.max(0, reservations.getOrDefault(app, 0L) - app.heldBytes());
+        return Math.max(0, reservations.getOrDefault(app, 0L) - app.demand.heldBytes());
     }
 
     private long coming() {
@@ -217,11 +218,11 @@ final class Room {
     }
 
     private long needOf(App app) {
-        return app.neededBytes() > 0 ? app.neededBytes() : typicalBytes;
+        return app.demand.neededBytes() > 0 ? app.demand.neededBytes() : typicalBytes;
     }
 
     private long sizeOf(App app) {
-        return app.heldBytes() > 0 ? app.heldBytes() : needOf(app);
+        return app.demand.heldBytes() > 0 ? app.demand.heldBytes() : needOf(app);
     }
 
     private boolean isBounded() {

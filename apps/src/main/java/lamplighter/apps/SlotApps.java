@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -175,11 +176,11 @@ final class SlotApps {
         apps.remove(app);
     }
 
-    void wake(AppTenure tenureOfApp, int perMinute) {
+    void wake(AppTenure tenureOfApp, Want reason, int perMinute) {
         if (!leaving && tenureOfApp.isOpen()) {
             App app = usageOf(tenureOfApp).app;
-            app.footprint().expect(perMinute, scheduler.now());
-            app.wake();
+            app.footprint.expect(perMinute, scheduler.now());
+            app.want(reason);
         }
     }
 

@@ -23,7 +23,7 @@ public final class StartQueue {
     /** Nobody knows an image's size before it has come. */
     private static final long DISK_PER_FETCH = 64L << 20;
 
-    private record Turn(App app, int rank, double want) {}
+    private record Turn(App app, int rank, double urgency) {}
 
     private final Machine machine;
     private final Scheduler traffic;
@@ -64,10 +64,7 @@ public final class StartQueue {
         return Resources.of(room.bytesForApps(), machine.equals(Machine.BOUNDLESS) ? 0 : machine.cores());
     }
 
-    boolean has(App app) {
-        return queued.containsKey(app);
-    }
-
+    /** An app joins and leaves by its own step, so it is here exactly while it is {@link Phase.Queued}. */
     void add(App app) {
         if (queued.putIfAbsent(app, LocalTick.LONG_AGO) == null && !ticking) {
             tick();
@@ -81,7 +78,7 @@ public final class StartQueue {
 
     /** Whether it would not fit even alone. */
     boolean isTooLarge(App app) {
-        return app.neededBytes() > machine.memoryBytes();
+        return app.demand.neededBytes() > machine.memoryBytes();
     }
 
     void ready(App app) {
@@ -110,9 +107,11 @@ public final class StartQueue {
     private void tick() {
         ticking = true;
         // A fetch may outlast its visitors, and its failure must still be told.
-        queued.keySet().removeIf(app -> !app.isWanted() && !isFetching(app));
-        images.keySet().retainAll(queued.keySet());
-        owedRoom.removeIf(app -> !has(app));
+        queued.keySet().stream()
+                .filter(app -> !app.isWanted() && !isFetching(app))
+                .toList()
+                .forEach(App::callOffStart);
+        owedRoom.retainAll(queued.keySet());
         int places = cores.placesForStarts(queued.size());
         takingTurns = true;
         waitsForCores = !queued.isEmpty() && (places == 0 || !takeTurns(places));
@@ -149,7 +148,6 @@ public final class StartQueue {
             LocalTick began = traffic.now();
             image.fetch(cores, why -> {
                 if (images.remove(app, image) && image.isOf(app.nextVersion())) {
-                    remove(app);
                     app.foundNoImage(why, began);
                 }
             });
@@ -168,7 +166,7 @@ public final class StartQueue {
     private String whyNoRoomFor(App app) {
         return isTooLarge(app)
                 ? "it needs %d MiB, and its box has %d in all"
-                        .formatted(app.neededBytes() >> 20, machine.memoryBytes() >> 20)
+                        .formatted(app.demand.neededBytes() >> 20, machine.memoryBytes() >> 20)
                 : "its box is full of apps in use";
     }
 
@@ -183,8 +181,8 @@ public final class StartQueue {
                 .map(entry -> new Turn(
                         entry.getKey(),
                         owedRoom.contains(entry.getKey()) ? 0 : entry.getKey().failedLastTime() ? 2 : 1,
-                        entry.getKey().want()))
-                .sorted(Comparator.comparingInt(Turn::rank).thenComparingDouble(turn -> -turn.want()))
+                        entry.getKey().demand.urgency()))
+                .sorted(Comparator.comparingInt(Turn::rank).thenComparingDouble(turn -> -turn.urgency()))
                 .toList();
         if (turns.isEmpty()) {
             return true;
@@ -210,9 +208,6 @@ public final class StartQueue {
                 owedRoom.add(app);
             } else {
                 owedRoom.remove(app);
-            }
-            if (verdict == Room.Verdict.STARTED) {
-                remove(app);
             }
         }
         return true;

@@ -39,6 +39,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     private final AppHost host;
     private final Scheduler traffic;
     private final RunTenure tenure;
+    private final boolean onTrial;
     private final Set<AppRequest> forwarded = new LinkedHashSet<>();
 
     private State state = State.WAKING;
@@ -54,8 +55,9 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     /** Why the box ended it, if that was the app's fault. */
     private @Nullable String failure;
 
-    WatchedRun(App app, AppHost host, AppTenure ofApp, AppTenure.State.Known state) {
+    WatchedRun(App app, AppHost host, AppTenure ofApp, AppTenure.State.Known state, boolean onTrial) {
         this.app = app;
+        this.onTrial = onTrial;
         this.host = host;
         traffic = host.traffic();
         activity = new Activity(traffic);
@@ -66,6 +68,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     /** One that an earlier agent launched. */
     WatchedRun(App app, AppHost host, AppTenure ofApp, SavedApp saved) {
         this.app = app;
+        onTrial = false; // An upgrade waits for every deploy.
         this.host = host;
         traffic = host.traffic();
         activity = new Activity(traffic);
@@ -105,7 +108,6 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     }
 
     void serve(AppRequest request) {
-
         forwarded.add(request);
         request.handToApp(traffic.now());
         hangs().asked(request);
@@ -182,7 +184,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     /** About once a second, while it is ready. */
     void tend() {
         unfinished().forgetSettled();
-        app.footprint().sample(run(), traffic.now());
+        app.footprint.sample(run(), traffic.now());
         if (check != null && check.isDue()) {
             check.ask(status -> {
                 // A server with one thread is silent while it works.
@@ -265,8 +267,8 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
             over.end();
             run().startIsOver();
             activity.began(over.ownTime());
-            app.footprint().started(definition(), over, run().usage(), traffic.now());
-            app.woke(definition(), traffic.now().since(launchedAt), check != null);
+            app.footprint.started(definition(), over, run().usage(), traffic.now());
+            app.woke(this, check != null);
         }
         app.serveWaiting();
     }
@@ -290,7 +292,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         boolean wasTold = state == State.ENDING;
         boolean blameless = exit == AppRun.Exit.INTERRUPTED || (exit == AppRun.Exit.CLEAN && activity.hasBegun());
         if (start != null && exit == AppRun.Exit.INTERRUPTED) {
-            app.footprint().startWasInterrupted(definition(), start.peakBytes());
+            app.footprint.startWasInterrupted(definition(), start.peakBytes());
         }
         String fault = wasTold ? failure : blameless ? null : why;
         end();
@@ -304,6 +306,11 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         return tenure.definition();
     }
 
+    /** Whether it was launched as a deploy's trial. */
+    boolean isOnTrial() {
+        return onTrial;
+    }
+
     boolean isReady() {
         return state == State.READY;
     }
@@ -312,7 +319,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         return state == State.WAKING;
     }
 
-    boolean isEnding() {
+    private boolean isEnding() {
         return state == State.ENDING;
     }
 
@@ -361,13 +368,17 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     }
 
     private void end() {
-        endingSince = isEnding() ? endingSince : traffic.now();
+        if (isEnding()) {
+            return;
+        }
+        endingSince = traffic.now();
         state = State.ENDING;
         requireNonNull(listenWait).cancel();
         if (start != null) {
             start.end();
             start = null;
         }
+        app.ending(this);
     }
 
     private AppRun run() {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import lamplighter.apps.AppRun.Exit;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.junit.jupiter.api.Test;
 
@@ -214,7 +215,7 @@ class DefinedAppsTest {
         box.pass(2.5);
         assertThat(box.awake()).containsExactly("shop");
 
-        box.apps.wake(shop, 1);
+        box.apps.wake(shop, Want.SCHEDULE, 1);
         box.pass(5);
 
         assertThat(deploys).containsExactly(EXITED);
@@ -225,7 +226,7 @@ class DefinedAppsTest {
     void aScheduledWakeIsTriedUntilTheAppAsksForAnotherBox() {
         shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
 
-        box.apps.wake(shop, 1);
+        box.apps.wake(shop, Want.SCHEDULE, 1);
         box.pass(10);
 
         assertThat(shop.complaints).contains("it exited");
@@ -235,7 +236,7 @@ class DefinedAppsTest {
     void butNotAgainOnceAJobHasExitedWithSuccess() {
         shop.definition = definition(1, "schedule", "0 * * * *");
         shop.startSleep = 5;
-        box.apps.wake(shop, 1);
+        box.apps.wake(shop, Want.SCHEDULE, 1);
         box.pass(1);
 
         shop.run().exit(AppRun.Exit.CLEAN);
@@ -271,15 +272,15 @@ class DefinedAppsTest {
     private void startLongJob() {
         shop.definition = definition(1, "schedule", "0 * * * *");
         shop.startSleep = 100;
-        box.apps.wake(shop, 1);
+        box.apps.wake(shop, Want.SCHEDULE, 1);
         box.pass(12);
     }
 
     @Test
     void aWakeThatIsOwedPassesToTheNextAgent() {
         shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
-        box.apps.wake(shop, 1);
-        box.apps.wake(box.app("served"), 1);
+        box.apps.wake(shop, Want.SCHEDULE, 1);
+        box.apps.wake(box.app("served"), Want.VISITOR, 1);
         box.pass(70);
         var next = new TestBox();
 
@@ -310,7 +311,7 @@ class DefinedAppsTest {
     void eachAppSleepsAfterItsOwnIdleTimeoutUnlessItIsAtWork() {
         for (String name : List.of("idle", "asking", "committing")) {
             box.app(name).definition = definition(1, "idle-timeout", "10s");
-            box.apps.wake(box.app(name), 0);
+            box.apps.wake(box.app(name), Want.VISITOR, 0);
         }
         shop.visit();
         box.pass(8);
@@ -328,7 +329,7 @@ class DefinedAppsTest {
     @Test
     void anAppThatIsAlwaysOnIsStartedAgainUntilItsSlotLeaves() {
         shop.definition = definition(1, "always-on", "on");
-        box.apps.wake(shop, 0);
+        box.apps.wake(shop, Want.ALWAYS_ON, 0);
         box.pass(500);
         shop.run().exit(AppRun.Exit.CLEAN);
         box.pass(500);
@@ -348,7 +349,7 @@ class DefinedAppsTest {
         shop.definition = definition(1, "always-on", "on");
         box.apps.leaseExtended("i", LocalTick.LONG_AGO);
 
-        box.apps.wake(shop, 0);
+        box.apps.wake(shop, Want.ALWAYS_ON, 0);
         box.pass(5);
 
         assertThat(box.runs).isEmpty();
@@ -357,7 +358,7 @@ class DefinedAppsTest {
     @Test
     void itsRoomIsNeverReportedAsFree() {
         shop.definition = definition(1, "always-on", "on");
-        box.apps.wake(shop, 0);
+        box.apps.wake(shop, Want.ALWAYS_ON, 0);
 
         box.pass(500);
 
@@ -367,7 +368,7 @@ class DefinedAppsTest {
     @Test
     void andEverMoreSlowlyIfItKeepsExiting() {
         shop.definition = definition(1, "always-on", "on");
-        box.apps.wake(shop, 0);
+        box.apps.wake(shop, Want.ALWAYS_ON, 0);
         for (int tenth = 0; tenth < 1200; tenth++) {
             box.pass(0.1);
             shop.run().exit(AppRun.Exit.CLEAN);

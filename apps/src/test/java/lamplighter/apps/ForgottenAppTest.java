@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure.State;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.state.beat.AppLoad;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class ForgottenAppTest {
         Consumer<Consumer<State>> atOnce = job.reads;
         List<Consumer<State>> slow = new ArrayList<>();
         job.reads = reply -> reply.accept(new State.HeldBack("it harms boxes"));
-        box.apps.wake(job, 0);
+        box.apps.wake(job, Want.VISITOR, 0);
         box.pass(5);
         job.reads = slow::add;
         for (int second = 0; second < AppLoad.FORGOTTEN_AFTER.toSeconds() + 5; second++) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.apps.TestBox.TestApp;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.state.app.Resources;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,7 @@ class StartQueueTest {
         box.measures = measured;
         List<TestApp> storm = apps(6);
         storm.forEach(app -> app.startSleep = 3);
-        storm.forEach(app -> box.apps.wake(app, 1));
+        storm.forEach(app -> box.apps.wake(app, Want.VISITOR, 1));
         box.pass(2);
         assertThat(box.runs).as("an idle core lets more in").hasSize(6);
 
@@ -97,8 +98,8 @@ class StartQueueTest {
         List.of("first", "quiet", "busy", "visited").forEach(name -> box.app(name).startCpu = 1);
         box.app("first").visit();
         box.pass(0.3);
-        box.apps.wake(box.app("quiet"), 2);
-        box.apps.wake(box.app("busy"), 600);
+        box.apps.wake(box.app("quiet"), Want.VISITOR, 2);
+        box.apps.wake(box.app("busy"), Want.VISITOR, 600);
         box.app("visited").visit();
 
         box.pass(0.5);
@@ -184,7 +185,7 @@ class StartQueueTest {
     @Test
     void aWakeInALapseIsKeptUntilTheLeaseRunsAgain() {
         box.apps.freeze();
-        box.apps.wake(box.app("shop"), 1);
+        box.apps.wake(box.app("shop"), Want.VISITOR, 1);
         box.pass(5);
         assertThat(box.runs).isEmpty();
 

@@ -32,6 +32,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.Signer;
@@ -364,7 +365,7 @@ public final class TestCluster {
         }
 
         @Override
-        public void wake(AppTenure app, int perMinute) {
+        public void wake(AppTenure app, Want reason, int perMinute) {
             woken.add(new Wake(app.app().name(), box, app.tenure().slot(), app.generation()));
         }
 

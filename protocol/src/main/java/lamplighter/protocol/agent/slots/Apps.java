@@ -89,7 +89,7 @@ public interface Apps {
      *
      * @param perMinute the requests that it is expected to get, by which it takes its turn
      */
-    default void wake(AppTenure app, int perMinute) {}
+    default void wake(AppTenure app, Want reason, int perMinute) {}
 
     /** The app's definition has changed, for its next run. A run that may no longer be on this box has ended once this is done. */
     default void redefine(AppTenure app, Definition next, Runnable done) {

@@ -174,7 +174,7 @@ final class Preparation {
         if (ref != null && routed != null && app.trouble() == null && app.perMinute() + app.open() > 0) {
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
-                ownership.apps().wake(tenure, app.perMinute());
+                ownership.apps().wake(tenure, Want.VISITOR, app.perMinute());
             }
         }
     }

@@ -137,7 +137,7 @@ final class Trials {
                     && (unwritten.isEmpty() || context.elapsed(suspect.calledAt, WRITTEN_WITHIN))) {
                 suspect.runsFrom = context.now().plus(SLOW_START);
                 // Its visitors may have given up, and a turn says nothing of an app that sleeps through it.
-                ownership.apps().wake(suspect.app, 0);
+                ownership.apps().wake(suspect.app, Want.VISITOR, 0);
                 suspect.start();
             }
         }

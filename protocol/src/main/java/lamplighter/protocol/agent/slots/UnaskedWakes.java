@@ -150,7 +150,7 @@ final class UnaskedWakes {
         }
         HeldApp app = holding.keep(sleeper.route.app());
         if (holding.admit(sleeper.route) != null) {
-            ownership.apps().wake(app, WORTH);
+            ownership.apps().wake(app, isTime ? Want.SCHEDULE : sleeper.returns ? Want.RETURN : Want.ALWAYS_ON, WORTH);
             sleeper.isOn = true;
             sleeper.plan(now, Duration.ZERO);
         }

@@ -1,0 +1,66 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.app.Resources;
+
+/** What one {@link App} asks of its box, by which it is given its turn, its room and its place in the fleet. */
+final class Demand {
+    /** In the order of starts, a visitor who waits is worth a request a second. */
+    private static final int PER_MINUTE_FOR_A_VISITOR = 60;
+
+    private final App app;
+    private final Footprint footprint;
+    private final Scheduler clock;
+
+    Demand(App app, Footprint footprint, Scheduler clock) {
+        this.app = app;
+        this.footprint = footprint;
+        this.clock = clock;
+    }
+
+    /** The greater starts first. */
+    double urgency() {
+        return app.wants.hasMadeWay()
+                ? Double.MAX_VALUE
+                : perMinute() + (double) PER_MINUTE_FOR_A_VISITOR * app.visitors.count();
+    }
+
+    Activity.Use use() {
+        if (!(app.phase() instanceof Phase.Serving(WatchedRun run)) || !run.isReady() || run.hasRequests()) {
+            return Activity.Use.SERVING;
+        }
+        return app.mustStayAwake() ? Activity.Use.AT_WORK : run.activity.use(footprint.visits.at(clock.now()));
+    }
+
+    double perMinute() {
+        return footprint.perMinute.at(clock.now());
+    }
+
+    double usualRate() {
+        return footprint.usual.at(clock.now());
+    }
+
+    /** 0 if that is not known. */
+    long neededBytes() {
+        return footprint.neededBytes(app.nextVersion());
+    }
+
+    long leastBytes() {
+        return footprint.leastBytes(app.nextVersion());
+    }
+
+    /** 0 if that is not known. */
+    long heldBytes() {
+        Start start = app.start();
+        return start != null ? start.peakBytes() : footprint.heldBytes();
+    }
+
+    Duration startCpu() {
+        return footprint.startCpu();
+    }
+
+    Resources uses() {
+        return footprint.uses(app.nextVersion());
+    }
+}
