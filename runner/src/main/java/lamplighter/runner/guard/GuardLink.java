@@ -200,6 +200,11 @@ public final class GuardLink implements AppGuard {
         return cleanedUp;
     }
 
+    /** The newest format of the bucket that the guard knows. An inherited guard's rises once it is replaced. Any thread may ask. */
+    public int guardFormat() {
+        return guard().format();
+    }
+
     /** The one that the guard would seal. */
     public synchronized @Nullable String incarnation() {
         return lease == null ? null : lease.incarnation();

@@ -1,5 +1,7 @@
 package lamplighter.runner.guard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -26,12 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class GuardProcess {
     private static final Duration DEATH_POLL = Duration.ofMillis(2);
 
+    /** The newest format of the bucket whose apps a guard of this release can run. */
+    private static final int FORMAT = 4;
+
+    /** Of a guard that was saved with none: one of 0.6.1 or before, whose containers share an uplink. */
+    private static final int UNSTATED_FORMAT = 3;
+
     private final Scheduler scheduler;
     private final @Nullable BoxCgroup cgroup;
     private final ProcessHandle process;
     private final int input;
     private final int output;
     private final MessagePipe<ToGuard> pipe;
+    private final int format;
 
     private volatile @Nullable LocalTick killAt;
     private volatile boolean frozen;
@@ -45,7 +54,8 @@ final class GuardProcess {
             int output,
             @Nullable BoxCgroup cgroup,
             @Nullable LocalTick killAt,
-            boolean frozen) {}
+            boolean frozen,
+            @Nullable Integer format) {}
 
     /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. It does nothing until {@link #open}. */
     GuardProcess(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler) throws IOException {
@@ -67,6 +77,7 @@ final class GuardProcess {
             Linux.close(orders[0]);
             Linux.close(news[1]);
         }
+        format = FORMAT;
         input = news[0];
         output = orders[1];
         pipe = new MessagePipe<>(input, output);
@@ -84,6 +95,7 @@ final class GuardProcess {
         input = descriptors.applyAsInt(saved.input());
         output = descriptors.applyAsInt(saved.output());
         pipe = new MessagePipe<>(input, output);
+        format = requireNonNullElse(saved.format(), UNSTATED_FORMAT);
         killAt = saved.killAt();
         frozen = saved.frozen();
         hasThawed = true;
@@ -96,7 +108,11 @@ final class GuardProcess {
         if (cgroup != null) {
             descriptors.accept(cgroup.lock());
         }
-        return new Saved(process.pid(), input, output, cgroup, killAt, frozen);
+        return new Saved(process.pid(), input, output, cgroup, killAt, frozen, format);
+    }
+
+    int format() {
+        return format;
     }
 
     /** @param received is called on the pipe's thread */
