@@ -18,6 +18,7 @@
     <module>node</module>
     <module>transport</module>
     <module>runner</module>
+    <module>keeper</module>
     <module>box</module>
     <module>edge</module>
     <module>testing/drill</module>
