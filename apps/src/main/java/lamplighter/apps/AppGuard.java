@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 
 /** What keeps a box's apps from running past its lease, even while the agent does not run (rule 7). */
@@ -26,6 +27,11 @@ public interface AppGuard {
     /** As {@link lamplighter.protocol.agent.slots.Apps#closingLead}, on the protocol thread. */
     default Duration closingLead() {
         return Duration.ZERO;
+    }
+
+    /** The newest bucket format that the guard's own release knows. From any thread. */
+    default int newestFormat() {
+        return Format.NEWEST;
     }
 
     /** From any thread. */

@@ -219,6 +219,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public int newestFormat() {
+        return guard.newestFormat();
+    }
+
+    @Override
     public void runOn(Profile profile) {
         box.profile = profile;
         traffic.execute(() -> {

@@ -51,6 +51,11 @@ final class RetiredAgents implements AppGuard {
     }
 
     @Override
+    public int newestFormat() {
+        return guard.newestFormat();
+    }
+
+    @Override
     public void setLapsed(boolean lapsed) {
         guard.setLapsed(lapsed);
     }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
-import lamplighter.protocol.state.cluster.Cluster;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -97,7 +97,7 @@ public final class Main {
         @Override
         public String[] getVersion() {
             String release = requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unreleased");
-            return new String[] {"lamplighter " + release + " (bucket format " + Cluster.FORMAT + ")"};
+            return new String[] {"lamplighter " + release + " (bucket format " + Format.NEWEST + ")"};
         }
     }
 }

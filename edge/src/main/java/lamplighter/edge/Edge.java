@@ -12,10 +12,10 @@ import lamplighter.node.Meters;
 import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.cluster.BoxState;
-import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
@@ -57,7 +57,7 @@ final class Edge implements AutoCloseable {
         this.node = node;
         this.admin = admin;
         var profile =
-                new EdgeProfile(name, pool, identity.fingerprint(), Cluster.FORMAT, !(disk instanceof EdgeDisk.None));
+                new EdgeProfile(name, pool, identity.fingerprint(), Format.NEWEST, !(disk instanceof EdgeDisk.None));
         Context context = node.context();
         control = new ControlPlane(
                 context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams(), disk);

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,6 +36,7 @@ import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.Signer;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -93,6 +96,9 @@ public final class TestCluster {
     /** For each fence that a box has carried out, which requests it ended. */
     public final List<Predicate<Route>> fenced = new ArrayList<>();
 
+    /** The boxes whose guards know only format 3. */
+    public final Set<String> oldGuards = new TreeSet<>();
+
     private final UnaryOperator<Context> view;
     private final Map<String, Box> boxes = new TreeMap<>();
     private final Map<String, TestWorld.Machine> machines = new TreeMap<>();
@@ -109,6 +115,13 @@ public final class TestCluster {
     public TestCluster(long seed, int slotLimit, int pageSize) {
         this(new TestWorld(seed), UnaryOperator.identity());
         world.await(Init.run(context, slotLimit, pageSize));
+    }
+
+    /** One that 0.6.1 made, and that has yet to be upgraded. */
+    public static TestCluster ofFormat3(long seed, int slotLimit) {
+        var cluster = new TestCluster(new TestWorld(seed), UnaryOperator.identity());
+        cluster.world.await(Init.run(cluster.context, slotLimit, CatalogHead.USUAL_PAGE_SIZE, Format.OLDEST));
+        return cluster;
     }
 
     /** On whatever the bucket holds, which each machine sees through that view. */
@@ -337,6 +350,11 @@ public final class TestCluster {
 
         NoApps(String box) {
             this.box = box;
+        }
+
+        @Override
+        public int newestFormat() {
+            return oldGuards.contains(box) ? Format.OLDEST : Format.NEWEST;
         }
 
         @Override

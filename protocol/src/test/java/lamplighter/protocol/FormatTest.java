@@ -3,9 +3,12 @@ package lamplighter.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Checksum;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
@@ -22,6 +25,7 @@ import lamplighter.protocol.warden.placement.Rendezvous;
 import lamplighter.protocol.warden.placement.Wardens;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -159,7 +163,34 @@ class FormatTest {
     void anyOtherFormatIsRefused() {
         assertThat(new Cluster(2, "c").objection()).contains("format 2", "cluster upgrade");
         assertThat(new Cluster(3, "c").objection()).isNull();
-        assertThat(new Cluster(4, "c").objection()).contains("format 4", "upgrade Lamplighter");
+        assertThat(new Cluster(4, "c").objection()).isNull();
+        assertThat(new Cluster(5, "c").objection()).contains("format 5", "upgrade Lamplighter");
+    }
+
+    record Grown(
+            String old,
+            @Format4 @Nullable String text,
+            @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Grown> items) {}
+
+    @Test
+    void aRecordStatesFormat4OnlyWhileItUsesANewField() {
+        var plain = new Grown("a", null, List.of());
+        var grown = new Grown("a", "b", List.of(plain));
+
+        assertThat(new String(Json.encode(plain), UTF_8)).isEqualTo("{\"old\":\"a\"}");
+        assertThat(new String(Json.encode(grown), UTF_8))
+                .isEqualTo("{\"old\":\"a\",\"text\":\"b\",\"items\":[{\"old\":\"a\"}],\"format\":4}");
+        assertThat(Json.decode(Json.encode(grown), Grown.class)).contains(grown);
+    }
+
+    @ParameterizedTest
+    @MethodSource("goldens")
+    void anObjectOfALaterFormatIsNotDecoded(Golden golden) {
+        if (golden.type() != Cluster.class) {
+            assertThat(Json.decode(
+                            golden.text().replaceFirst("}$", ",\"format\":5}").getBytes(UTF_8), golden.type()))
+                    .isEmpty();
+        }
     }
 
     @Test

@@ -7,7 +7,6 @@ import lamplighter.cli.common.Table;
 import lamplighter.node.operations.ClusterJson;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.protocol.kernel.Quantities;
-import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.roster.Roster;
 import picocli.CommandLine.Command;
 
@@ -22,7 +21,10 @@ final class ShowClusterCommand extends ReportingCommand {
         Roster roster = view.roster();
         ObjectNode json = ClusterJson.of(view);
         var table = new Table()
-                .row("Cluster", "%s in %s, format %d".formatted(view.id(), location(), Cluster.FORMAT))
+                .row(
+                        "Cluster",
+                        "%s in %s, format %d"
+                                .formatted(view.id(), location(), view.roster().format()))
                 .row(
                         "Versions",
                         "epoch %d, catalog %d, generation floor %d"

@@ -6,18 +6,20 @@ import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.node.doctor.StoreCheck;
 import lamplighter.operator.Session;
+import lamplighter.operator.fleet.FormatRaise;
 import lamplighter.operator.migration.Upgrade;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.kernel.Format;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "upgrade",
         description = {
-            "Converts a bucket that an earlier release wrote.",
-            "It stops that release's nodes for good, and takes about half a minute. Nodes of this release wait for it,"
-                    + " and then serve. If it is interrupted, run it again."
+            "Raises the bucket's format to this release's. If it is interrupted, run it again.",
+            "From format 3 nothing stops. It refuses, and names them, while some nodes do not know format 4.",
+            "From format 1 or 2 it converts the bucket, which stops the old nodes for good, and takes about half a minute."
+                    + " Nodes of this release wait for it, and then serve."
         },
         footer = "%nExample:%n  lamplighter cluster upgrade --dry-run --bucket s3://fleet")
 final class UpgradeCommand extends ReportingCommand {
@@ -40,13 +42,21 @@ final class UpgradeCommand extends ReportingCommand {
         Optional<Upgrade.Result> converted =
                 await(_ -> dryRun ? Upgrade.dryRun(whole, progress()) : Upgrade.run(whole, noneCutOff, progress()));
 
-        var json = object().put("format", Cluster.FORMAT).put("raised", converted.isPresent() && !dryRun);
+        boolean raises = converted.isPresent() || await(dryRun ? FormatRaise::dryRun : FormatRaise::run);
+
+        var json = object().put("format", Format.NEWEST).put("raised", raises && !dryRun);
         converted.ifPresent(result -> {
             json.put("hostnames", result.hostnames()).put("apps", result.apps());
             result.notes().forEach(json.putArray("notes")::add);
             result.lostApps().forEach(json.putArray("lost_apps")::add);
         });
-        report(json, converted.map(this::text).orElse("The bucket already has format %d.".formatted(Cluster.FORMAT)));
+        report(
+                json,
+                converted
+                        .map(this::text)
+                        .orElse("The bucket %s format %d."
+                                .formatted(
+                                        !raises ? "already has" : dryRun ? "would have" : "now has", Format.NEWEST)));
         return 0;
     }
 
@@ -55,7 +65,7 @@ final class UpgradeCommand extends ReportingCommand {
         lines.add("The bucket %s format %d, with %s and %s."
                 .formatted(
                         dryRun ? "would have" : "now has",
-                        Cluster.FORMAT,
+                        Format.NEWEST,
                         Words.count(result.hostnames(), "hostname"),
                         Words.count(result.apps(), "app")));
         result.notes().forEach(note -> lines.add("Note: " + note + "."));

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.Router.Holder;
@@ -89,7 +90,8 @@ final class FakeFleet implements Fleet {
                 null,
                 SlotClasses.NONE,
                 null,
-                null);
+                null,
+                Format.NEWEST);
     }
 
     @Override

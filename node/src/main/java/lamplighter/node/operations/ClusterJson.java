@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.protocol.kernel.Quantities;
-import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -18,7 +17,7 @@ public final class ClusterJson {
         Settings settings = roster.settings();
         Duration lease = roster.timings().lease();
         var json =
-                JsonNodeFactory.instance.objectNode().put("cluster", view.id()).put("format", Cluster.FORMAT);
+                JsonNodeFactory.instance.objectNode().put("cluster", view.id()).put("format", roster.format());
         json.putObject("settings")
                 .put("lease", settings.leaseMillis() == 0 ? "auto" : Quantities.format(lease))
                 .put("budget", settings.budget())

@@ -12,7 +12,6 @@ import lamplighter.operator.status.BoxReport;
 import lamplighter.operator.status.Status;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.beat.Beat;
-import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.warden.placement.Headroom;
@@ -68,7 +67,7 @@ public final class FleetJson {
                         .put("app", app.load().app())
                         .put("box", app.box().name())
                         .put("why", app.load().trouble()));
-        return json.put("format", Cluster.FORMAT);
+        return json.put("format", status.roster().format());
     }
 
     public static ObjectNode boxes(List<BoxReport> reports, Map<String, Long> hostnames) {

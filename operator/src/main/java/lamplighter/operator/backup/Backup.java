@@ -126,7 +126,8 @@ public final class Backup {
                                     head.apps(),
                                     LongStream.of(head.version(), head.mark(), roster.epoch(), roster.generations())
                                             .reduce(highest, Math::max),
-                                    origin));
+                                    origin,
+                                    roster.format()));
                         }));
     }
 

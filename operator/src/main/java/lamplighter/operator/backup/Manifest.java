@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.SortedMap;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.SavedState;
@@ -38,6 +39,7 @@ public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Int
      * @param appsEver how many apps had been given a slot
      * @param highest no generation, epoch or version that the backup met was higher
      * @param origin see {@link Origin}
+     * @param format the bucket's, when the backup ended
      */
     public record Fleet(
             StoreTime at,
@@ -51,7 +53,12 @@ public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Int
 
             long appsEver,
             long highest,
-            @Nullable BucketAddress origin) {}
+            @Nullable BucketAddress origin,
+            @Format.Stated int format) {
+        public Fleet {
+            format = Format.known(format);
+        }
+    }
 
     record Rows(List<Row> rows) {}
 

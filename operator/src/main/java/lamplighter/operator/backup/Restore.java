@@ -83,6 +83,11 @@ public final class Restore implements Replacement {
     }
 
     @Override
+    public int format() {
+        return backup.fleet().format();
+    }
+
+    @Override
     public RosterChoices choices() {
         return backup.fleet().choices();
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.Write;
@@ -35,8 +36,10 @@ public final class Init {
     private final Context context;
 
     private final int pageSize;
+    private final int format;
 
-    private Init(Session session, int pageSize) {
+    private Init(Session session, int pageSize, int format) {
+        this.format = format;
         this.pageSize = pageSize;
         this.session = session;
         this.context = session.context();
@@ -48,7 +51,12 @@ public final class Init {
 
     /** @param pageSize the catalog's. Tests use small ones, so that a few apps make pages split. */
     public static CompletableFuture<Result> run(Context context, int slotLimit, int pageSize) {
-        return Session.once(context, session -> new Init(session, pageSize).run(slotLimit));
+        return run(context, slotLimit, pageSize, Format.NEWEST);
+    }
+
+    /** @param format tests use an older one, for a cluster that has yet to be upgraded */
+    public static CompletableFuture<Result> run(Context context, int slotLimit, int pageSize, int format) {
+        return Session.once(context, session -> new Init(session, pageSize, format).run(slotLimit));
     }
 
     private CompletableFuture<Result> run(int slotLimit) {
@@ -93,7 +101,10 @@ public final class Init {
 
     private CompletableFuture<Boolean> create(int slotLimit, StoreTime now) {
         var roster = RosterHead.fresh(
-                context.uniqueId(), context.uniqueId(), now, Change.restarting(0, Settings.DEFAULT, 0, Set.of()));
+                context.uniqueId(),
+                context.uniqueId(),
+                now,
+                Change.restarting(0, Settings.DEFAULT, 0, Set.of()).inFormat(format));
         return createOrRead(
                         CatalogHead.KEY, CatalogHead.empty(slotLimit, pageSize, context.uniqueId()), CatalogHead.class)
                 .thenCompose(catalog -> catalog.apps() == 0
@@ -103,7 +114,7 @@ public final class Init {
                                         new Write(
                                                 Cluster.KEY,
                                                 null,
-                                                Json.encode(new Cluster(Cluster.FORMAT, head.cluster())))))
+                                                Json.encode(new Cluster(head.format(), head.cluster())))))
                                 .thenApply(_ -> true)
                         // Either a rival has finished, or the cluster object is lost. Reading the roster tells which.
                         : completedFuture(false));

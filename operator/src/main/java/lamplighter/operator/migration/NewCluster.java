@@ -9,6 +9,7 @@ import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.operator.hosts.NewCatalog;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
@@ -53,11 +54,12 @@ record NewCluster(Session session, String id, StoreTime now, Progress progress) 
                         session, conversion.version(), conversion.rows(), conversion.totals(slots), null, now, progress)
                 .thenAccept(NewCluster::check)
                 .thenCompose(_ -> LostSlots.note(context, conversion.slotsWithLostApps()))
-                .thenCompose(_ -> create(new Write(Cluster.KEY, null, Json.encode(new Cluster(Cluster.FORMAT, id)))))
+                .thenCompose(_ -> create(new Write(Cluster.KEY, null, Json.encode(new Cluster(Format.NEWEST, id)))))
                 .thenCompose(_ -> Futures.object(context, Cluster.KEY))
                 .thenCompose(home -> {
                     check(home.isPresent());
                     Change start = Change.restarting(floor, settings, slots, drained)
+                            .inFormat(Format.NEWEST)
                             .starting(new ColdStart(floor, home.orElseThrow().modified()));
                     return create(new Write(
                             RosterHead.KEY, null, Json.encode(RosterHead.fresh(id, context.uniqueId(), now, start))));

@@ -12,6 +12,7 @@ import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.BackupWriter;
 import lamplighter.operator.backup.Manifest;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.catalog.Revision;
 import lamplighter.protocol.state.roster.RosterChoices;
@@ -61,7 +62,8 @@ public final class OldBackup {
                             totals.splitting(),
                             totals.apps(),
                             conversion.highest(),
-                            null));
+                            null,
+                            Format.OLDEST));
                 });
     }
 }

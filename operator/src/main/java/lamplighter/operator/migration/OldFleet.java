@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -42,7 +43,7 @@ record OldFleet(String id, OldRoster roster, Conversion conversion, StoreTime no
                             .orElseThrow(
                                     () -> unusable(
                                             "the bucket holds no cluster: run 'lamplighter init', or if it once did, 'lamplighter recover' of the release that wrote it"));
-                    if (cluster.format() > Cluster.FORMAT) {
+                    if (cluster.format() > Format.NEWEST) {
                         throw unusable(requireNonNull(cluster.objection()));
                     } else if (cluster.needsUpgrade() && copy.isPresent()) {
                         throw unusable(

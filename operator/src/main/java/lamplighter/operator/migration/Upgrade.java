@@ -10,6 +10,7 @@ import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.bucket.Write;
@@ -94,7 +95,7 @@ public final class Upgrade {
         String root = Cluster.CONVERTED + context.uniqueId() + "/";
         return rides.end(running)
                 // The mark comes first: an old recover that has not seen it has halted the roster before our fence.
-                .thenCompose(_ -> replaceUnconverted(new Cluster(Cluster.FORMAT, id, true, null)))
+                .thenCompose(_ -> replaceUnconverted(new Cluster(Format.NEWEST, id, true, null)))
                 .thenCompose(_ -> OldRoster.fence(context))
                 .thenCompose(roster -> beats.bar(roster).thenCompose(_ -> {
                     CompletableFuture<Void> leases = Futures.sleep(context, OldBeats.LONGEST_LEASE);
@@ -107,7 +108,7 @@ public final class Upgrade {
                                 return leases.thenApply(_ -> result);
                             });
                 }))
-                .thenCompose(result -> replaceUnconverted(new Cluster(Cluster.FORMAT, id, false, root))
+                .thenCompose(result -> replaceUnconverted(new Cluster(Format.NEWEST, id, false, root))
                         .thenApply(_ -> result))
                 .thenCompose(result ->
                         isWonByRival(root).thenApply(lost -> Optional.of(result).filter(_ -> !lost)))
@@ -138,7 +139,7 @@ public final class Upgrade {
         return Futures.amend(context, Cluster.KEY, found -> {
             Cluster stored = OldFleet.clusterIn(Optional.ofNullable(found))
                     .filter(cluster ->
-                            cluster.id().equals(next.id()) && (next.upgrading() || cluster.format() >= Cluster.FORMAT))
+                            cluster.id().equals(next.id()) && (next.upgrading() || cluster.format() >= Format.OLDEST))
                     .orElseThrow(() -> OperatorException.conflict(
                             "the object 'cluster' was lost or replaced meanwhile, so nothing was committed"));
             return stored.needsUpgrade() && !stored.equals(next)

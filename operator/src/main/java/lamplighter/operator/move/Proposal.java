@@ -16,6 +16,7 @@ import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Failure;
@@ -219,7 +220,7 @@ final class Proposal {
      * the roster by now, or never will, since ours has changed that.
      */
     private CompletableFuture<Void> reserve(ETag proposal) {
-        var reservation = new Cluster(Cluster.FORMAT, cluster(), false, proposed.root(), true, null);
+        var reservation = new Cluster(Format.OLDEST, cluster(), false, proposed.root(), true, null);
         return begunIn(source, proposed.to())
                 .thenAccept(begun -> begun.ifPresent(_ -> {
                     throw superseded();

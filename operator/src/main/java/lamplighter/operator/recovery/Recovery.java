@@ -10,6 +10,7 @@ import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.Write;
@@ -59,6 +60,7 @@ public final class Recovery {
     private final LossReport losses;
     private final Optional<Replacement> replacement;
     private String cluster = "";
+    private int format = Format.OLDEST;
     private StoreTime home = new StoreTime(0);
     private RosterChoices choices = RosterChoices.of(Roster.EMPTY);
 
@@ -131,16 +133,25 @@ public final class Recovery {
         return Json.decode(found.body(), Cluster.class);
     }
 
+    /** The format never falls: it is the newest that the cluster object, the roster or the backup has. With neither of the first two, it is this release's. */
     private CompletableFuture<Void> findOrWriteCluster() {
         return readCluster().thenCompose(found -> {
             Optional<Cluster> stored = found.flatMap(Recovery::clusterIn);
-            if (stored.isPresent()) {
+            RosterHead halted = halt.written();
+            int needed = Math.max(
+                    halted != null
+                            ? halted.format()
+                            : stored.map(Cluster::format).orElse(Format.NEWEST),
+                    replacement.map(Replacement::format).orElse(Format.OLDEST));
+            if (stored.isPresent() && stored.get().format() >= needed) {
                 cluster = stored.get().id();
+                format = stored.get().format();
                 home = found.orElseThrow().modified();
                 return Futures.done();
             }
-            RosterHead halted = halt.written();
-            var fresh = new Cluster(Cluster.FORMAT, halted != null ? halted.cluster() : context.uniqueId());
+            Cluster fresh = stored.isPresent()
+                    ? stored.get().raised(found.orElseThrow().modified())
+                    : new Cluster(needed, halted != null ? halted.cluster() : context.uniqueId());
             return Futures.write(context, Write.over(found.orElse(null), Cluster.KEY, Json.encode(fresh)))
                     .thenCompose(_ -> findOrWriteCluster());
         });
@@ -200,7 +211,7 @@ public final class Recovery {
                 cluster,
                 context.uniqueId(),
                 session.rosters().storeNow(),
-                chosen().restarting(floor, slots).starting(new ColdStart(floor, home)));
+                chosen().restarting(floor, slots).inFormat(format).starting(new ColdStart(floor, home)));
     }
 
     private CompletableFuture<Result> restart(Rebuild rebuilt, List<String> lost) {

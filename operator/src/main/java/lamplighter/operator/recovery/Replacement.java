@@ -16,6 +16,9 @@ public interface Replacement {
 
     RosterChoices choices();
 
+    /** The bucket format that what it loads may need. */
+    int format();
+
     /** When the fleet was known to have no box that may ride out an outage. */
     Optional<StoreTime> noRidersAt();
 }

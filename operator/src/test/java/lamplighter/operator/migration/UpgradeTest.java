@@ -28,6 +28,7 @@ import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -431,7 +432,7 @@ class UpgradeTest {
         byte[] first = old.world.body(Cluster.KEY);
         old.world.erase(Cluster.COPY_KEY);
         old.world.store(Cluster.KEY, unconverted);
-        old.edit(Cluster.KEY, cluster -> cluster.put("format", Cluster.FORMAT).put("upgrading", true));
+        old.edit(Cluster.KEY, cluster -> cluster.put("format", Format.NEWEST).put("upgrading", true));
 
         assertThat(old.upgrade().orElseThrow().lostApps()).contains("shop");
 

@@ -7,6 +7,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.beat.KnownFormats;
 import lamplighter.protocol.state.beat.LoadNews;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
@@ -52,7 +53,8 @@ final class BeatComposer {
             int strikes,
             Beat.Load load,
             @Nullable WitnessTerm witnesses,
-            Duration closingLead) {
+            Duration closingLead,
+            KnownFormats formats) {
         LocalTick now = context.now();
         BucketHealth health = context.bucketHealth();
         // A box that holds nothing yet needs no quick failover, and thousands may be joining at once.
@@ -78,6 +80,7 @@ final class BeatComposer {
                 witnesses,
                 follower.revisionClock().offsets(now),
                 follower.mark().reckon(now),
+                formats,
                 null);
     }
 }

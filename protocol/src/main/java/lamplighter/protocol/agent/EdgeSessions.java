@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import lamplighter.protocol.agent.slots.Holding;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Debouncer;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
@@ -122,6 +123,16 @@ final class EdgeSessions {
                 .filter(session -> !session.isSilent())
                 .map(session -> session.hello)
                 .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The names of the linked edges that do not know the newest format. */
+    List<String> olderEdges() {
+        return edges().stream()
+                .filter(hello -> hello.newestFormat() < Format.NEWEST)
+                .map(ToBox.Hello::edgeName)
+                .distinct()
+                .sorted()
                 .toList();
     }
 

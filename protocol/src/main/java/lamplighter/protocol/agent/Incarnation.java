@@ -27,6 +27,7 @@ import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.beat.KnownFormats;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.Profile;
@@ -414,7 +415,8 @@ final class Incarnation {
                     strikes.stated(),
                     holdings == null ? Beat.Load.NONE.with(composer.vacancy.sequences()) : holdings.loadFor(sequence),
                     vouching.beatSent(),
-                    closingLead());
+                    closingLead(),
+                    new KnownFormats(apps.newestFormat(), edgeSessions.olderEdges()));
         }
 
         @Override

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encoding of stored objects and link messages. Unknown fields are skipped, so releases can run side by side.
  *
- * <p>A later release adds the field {@code format} to an object whose new fields must not be skipped. That object is then not
- * decoded, and so is never written back without them.
+ * <p>An object whose new fields must not be skipped has the field {@code format}. If that is later than this release's, the object
+ * is not decoded, and so is never written back without them.
  */
 public final class Json {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -37,6 +37,7 @@ public final class Json {
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
             .addModule(RequiredFields.module())
+            .addModule(FormatStamp.module())
             .addHandler(new DeserializationProblemHandler() {
                 @Override
                 public boolean handleUnknownProperty(
@@ -46,7 +47,7 @@ public final class Json {
                         Object target,
                         String field)
                         throws IOException {
-                    if (field.equals("format")) {
+                    if (field.equals(FormatStamp.FIELD) && parser.getValueAsInt(Integer.MAX_VALUE) > Format.NEWEST) {
                         throw new IOException("the object has a later format");
                     }
                     return false;

@@ -201,7 +201,8 @@ public final class GuardLink implements AppGuard {
     }
 
     /** The newest format of the bucket that the guard knows. An inherited guard's rises once it is replaced. Any thread may ask. */
-    public int guardFormat() {
+    @Override
+    public int newestFormat() {
         return guard().format();
     }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -37,6 +38,11 @@ public interface Apps {
 
     /** Before anything else. No app is started whose constraint this box does not meet. */
     default void runOn(Profile profile) {}
+
+    /** The newest bucket format whose apps it can run. An upgrade in place keeps the old guard. */
+    default int newestFormat() {
+        return Format.NEWEST;
+    }
 
     /** The lease has lapsed. */
     void freeze();

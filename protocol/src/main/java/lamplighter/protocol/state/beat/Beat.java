@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param witnesses the edges whose vouches it also needs. A seal keeps them only if the box may still be riding on them.
  * @param sent when it was sent, by the roster's revisions; may be empty
  * @param sentAfter when it was sent at the earliest, by the clock of the last progress mark that the box had read
+ * @param formats null from a release that knows only format 3
  * @param verdict present once it is evicted or sealed
  */
 public record Beat(
@@ -61,6 +62,7 @@ public record Beat(
         List<RevisionClock.Offset> sent,
 
         @Nullable StoreTime sentAfter,
+        @Nullable KnownFormats formats,
         @Nullable Verdict verdict)
         implements Checksum.Carried {
 
@@ -183,6 +185,7 @@ public record Beat(
                 term,
                 List.of(),
                 null,
+                null,
                 null);
     }
 
@@ -219,6 +222,10 @@ public record Beat(
 
     public boolean isSealed() {
         return signalsSeal(state.signal());
+    }
+
+    public KnownFormats knownFormats() {
+        return Objects.requireNonNullElse(formats, KnownFormats.UNSTATED);
     }
 
     public Duration lease() {
@@ -309,6 +316,7 @@ public record Beat(
                 term,
                 sent,
                 sentAfter,
+                formats,
                 reason);
     }
 }

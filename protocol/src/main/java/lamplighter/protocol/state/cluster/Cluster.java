@@ -3,6 +3,7 @@ package lamplighter.protocol.state.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param root for a converted or moved cluster, the prefix under which it lies, with an object like this of its own
  * @param arriving whether it is still on its way here from another bucket
  * @param arrival present once it has come
+ * @param raisedFrom the stamp that this object had before its format was raised
  */
 public record Cluster(
         int format,
@@ -26,7 +28,8 @@ public record Cluster(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean arriving,
 
-        @Nullable Arrival arrival) {
+        @Nullable Arrival arrival,
+        @Nullable StoreTime raisedFrom) {
     /**
      * A bucket is told from a copy by the stamp on the object under the root. A move is no copy, so while that object has the
      * stamp that the move gave it, it is shown with the one that it had before.
@@ -34,7 +37,6 @@ public record Cluster(
     public record Arrival(StoreTime stamp, StoreTime formerStamp) {}
 
     public static final String KEY = "cluster";
-    public static final int FORMAT = 3;
 
     /** Every root begins with this. */
     public static final String CONVERTED = "format-3/";
@@ -50,22 +52,37 @@ public record Cluster(
         this(format, id, upgrading, root, false, null);
     }
 
+    public Cluster(
+            int format,
+            String id,
+            boolean upgrading,
+            @Nullable String root,
+            boolean arriving,
+            @Nullable Arrival arrival) {
+        this(format, id, upgrading, root, arriving, arrival, null);
+    }
+
+    /** @param stamp the one that this object has in the bucket */
+    public Cluster raised(StoreTime stamp) {
+        return new Cluster(Format.NEWEST, id, upgrading, root, arriving, arrival, stamp);
+    }
+
     /** Whether the objects beside this one, or under its root, may be used. */
     public boolean isReady() {
         return !needsUpgrade() && !arriving;
     }
 
     public boolean needsUpgrade() {
-        return format < FORMAT || (format == FORMAT && upgrading);
+        return format < Format.OLDEST || (format <= Format.NEWEST && upgrading);
     }
 
     /** Why this release must not touch the objects beside this one, or null if it may. */
     public @Nullable String objection() {
-        if (format > FORMAT) {
+        if (format > Format.NEWEST) {
             return tooNew("the bucket", format);
-        } else if (format < FORMAT) {
+        } else if (format < Format.OLDEST) {
             return "the bucket has format %d, and this release uses format %d: run 'lamplighter cluster upgrade'"
-                    .formatted(format, FORMAT);
+                    .formatted(format, Format.NEWEST);
         } else if (arriving) {
             return "a cluster is being moved to this bucket; if that was interrupted, run 'lamplighter cluster move' again, with the old address";
         } else if (upgrading) {
@@ -75,6 +92,7 @@ public record Cluster(
     }
 
     public static String tooNew(String what, int format) {
-        return "%s has format %d, and this release uses format %d: upgrade Lamplighter".formatted(what, format, FORMAT);
+        return "%s has format %d, and this release uses format %d: upgrade Lamplighter"
+                .formatted(what, format, Format.NEWEST);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Set;
 import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
@@ -144,7 +145,7 @@ public final class ClusterBucket implements Bucket {
     private Bucket placeOf(Cluster cluster) {
         arrival = cluster.arrival();
         hasHadRoot |= cluster.root() != null;
-        return cluster.root() == null || cluster.format() > Cluster.FORMAT
+        return cluster.root() == null || cluster.format() > Format.NEWEST
                 ? whole
                 : new PrefixedBucket(whole, cluster.root());
     }

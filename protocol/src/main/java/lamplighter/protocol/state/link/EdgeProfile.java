@@ -3,7 +3,7 @@ package lamplighter.protocol.state.link;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.cluster.Profile;
 
 /**
@@ -22,7 +22,7 @@ public record EdgeProfile(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean keepsData) {
     public EdgeProfile(String name, String pool, String key) {
-        this(name, pool, key, Cluster.FORMAT, false);
+        this(name, pool, key, Format.NEWEST, false);
     }
 
     public EdgeProfile {

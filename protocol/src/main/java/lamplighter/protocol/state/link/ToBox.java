@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.RosterUpdate;
 import lamplighter.protocol.state.roster.Signed;
@@ -26,8 +27,20 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Dropped.class)
 })
 public sealed interface ToBox {
-    /** Opens every link. {@code edge} names one run of an edge; a box that is another incarnation hangs up. */
-    record Hello(String incarnation, String edge, String pool) implements ToBox {
+    /** Opens every link. {@code edge} names one run of an edge; a box that is another incarnation hangs up. {@code newestFormat} is the newest bucket format that the edge knows. */
+    record Hello(
+            String incarnation,
+            String edge,
+            String pool,
+            @Format.Stated int newestFormat) implements ToBox {
+        public Hello {
+            newestFormat = Format.of(newestFormat);
+        }
+
+        public Hello(String incarnation, String edge, String pool) {
+            this(incarnation, edge, pool, Format.NEWEST);
+        }
+
         /** The name that all runs of the edge share. */
         public String edgeName() {
             return nameOf(edge);

@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param rideNotice a longer ride that is about to be set, in milliseconds
  * @param classes slots, and their class from now on
  * @param proposedMove see {@link Roster#proposedMove}
+ * @param format the cluster's from now on
  */
 public record Change(
         @Nullable List<Departure> left,
@@ -44,10 +46,15 @@ public record Change(
         @Nullable ColdStart start,
         @Nullable Long rideNotice,
         @Nullable List<SlotClasses.Group> classes,
-        @Nullable String proposedMove) {
+        @Nullable String proposedMove,
+        @Format.Stated int format) {
 
     public static final Change NONE = new Change(
-            null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null);
+            null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, 0);
+
+    public Change {
+        format = Format.known(format);
+    }
 
     public static Change ofMembers(List<Departure> left, List<Member> joined, SortedMap<Integer, BoxState> states) {
         return NONE.with(next -> {
@@ -103,6 +110,10 @@ public record Change(
 
     public Change starting(ColdStart cold) {
         return with(next -> next.start = cold);
+    }
+
+    public Change inFormat(int raised) {
+        return with(next -> next.format = raised);
     }
 
     public Change withTroubles(SortedMap<Integer, WriteTrouble> said) {
@@ -183,6 +194,7 @@ public record Change(
         private @Nullable Long rideNotice = rideNotice();
         private @Nullable List<SlotClasses.Group> classes = classes();
         private @Nullable String proposedMove = proposedMove();
+        private int format = format();
 
         Change build() {
             return new Change(
@@ -202,7 +214,8 @@ public record Change(
                     start,
                     rideNotice,
                     classes,
-                    proposedMove);
+                    proposedMove,
+                    format);
         }
     }
 }

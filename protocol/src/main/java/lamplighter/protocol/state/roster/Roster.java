@@ -9,6 +9,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Checksum;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Profile;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param classes which apps each slot is for
  * @param proposedMove the last move to another bucket that nodes were asked to check
  * @param sequences for each slot, the highest of the {@link Sequences} of members that have left. Null while there are none.
+ * @param format the cluster's. Every member knows it, and it never falls (rule 22).
  */
 public record Roster(
         long epoch,
@@ -62,7 +64,8 @@ public record Roster(
         @Nullable ColdStart start,
         SlotClasses classes,
         @Nullable String proposedMove,
-        @Nullable SlotTable sequences)
+        @Nullable SlotTable sequences,
+        @Format.Stated int format)
         implements Checksum.Carried {
 
     /** A slot's change of heir, by {@linkplain #heirNumber number}. */
@@ -75,6 +78,10 @@ public record Roster(
     public static final Roster EMPTY = empty(0, Settings.DEFAULT);
 
     static final int DEPARTURES_KEPT = 256;
+
+    public Roster {
+        format = Format.known(format);
+    }
 
     /** With no members and no slots, at the epoch of its floor. */
     static Roster empty(long floor, Settings settings) {
@@ -96,7 +103,8 @@ public record Roster(
                 null,
                 SlotClasses.NONE,
                 null,
-                null);
+                null,
+                Format.OLDEST);
     }
 
     public Timings timings() {

@@ -21,6 +21,7 @@ final class RosterEdit {
     private Settings settings;
     private @Nullable String halt;
     private int admissions;
+    private int format;
     private Roster.@Nullable Riders riders;
     private @Nullable HeirChanges heirChanges;
     private @Nullable ColdStart coldStart;
@@ -40,6 +41,7 @@ final class RosterEdit {
         epoch = start.epoch();
         settings = start.settings();
         halt = start.halt();
+        format = start.format();
         admissions = start.admissions();
         riders = start.riders();
         heirChanges = start.heirChanges();
@@ -68,6 +70,7 @@ final class RosterEdit {
             start = Roster.empty(change.floor(), settings);
             epoch = start.epoch();
             halt = null;
+            format = change.format();
             admissions = 0;
             riders = null;
             heirChanges = null;
@@ -78,6 +81,7 @@ final class RosterEdit {
             sequences = new SlotTable.Edit(SlotTable.EMPTY);
         }
         epoch++;
+        format = Math.max(format, change.format());
         coldStart = change.start() == null ? coldStart : change.start();
         proposedMove = change.proposedMove() == null ? proposedMove : change.proposedMove();
         applyToMembers(change);
@@ -142,7 +146,8 @@ final class RosterEdit {
                 coldStart,
                 classed.isEmpty() ? start.classes() : start.classes().with(classed),
                 proposedMove,
-                reached.size() == 0 ? null : reached);
+                reached.size() == 0 ? null : reached,
+                format);
     }
 
     private void applyToMembers(Change change) {

@@ -450,7 +450,7 @@ public final class RosterFollower {
     }
 
     private boolean isAtHome(Roster read) {
-        return read.start() == null || reader.isHome(read.start().home());
+        return read.start() == null || reader.isHome(read.start().home(), read.format());
     }
 
     private void finish() {

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import lamplighter.protocol.kernel.Checksum;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest of every step since the last fresh start, each hashed onto those before it
  * @param snapshot null while the changes reach back to a fresh start
  * @param progress null until a warden has written one
+ * @param format the roster's. It stands in the head, so that an older release stops at its next read.
  */
 public record RosterHead(
         String cluster,
@@ -32,7 +34,8 @@ public record RosterHead(
         String digest,
         @Nullable Snapshot snapshot,
         List<Step> steps,
-        @Nullable ProgressMark progress)
+        @Nullable ProgressMark progress,
+        @Format.Stated int format)
         implements Checksum.Carried {
     public static final String KEY = "roster";
     public static final String SNAPSHOTS = "rosters/";
@@ -70,7 +73,7 @@ public record RosterHead(
             @Nullable StoreTime epochAt) {
 
         DamageReport reportRollback(String reason) {
-            return new DamageReport(cluster, floor, revision, reason);
+            return new DamageReport(cluster, floor, revision, reason, Format.NEWEST);
         }
     }
 
@@ -89,6 +92,7 @@ public record RosterHead(
     }
 
     public RosterHead {
+        format = steps.stream().mapToInt(step -> step.change().format()).reduce(Format.known(format), Math::max);
         boolean complete = snapshot == null
                 ? !steps.isEmpty() && steps.getFirst().change().floor() != null
                 : snapshot.epoch() >= epoch - steps.size() && snapshot.epoch() <= epoch;
@@ -105,17 +109,26 @@ public record RosterHead(
     public static RosterHead fresh(String cluster, String write, StoreTime now, Change restart) {
         long first = requireNonNull(restart.floor()) + 1;
         return new RosterHead(
-                cluster, first - 1, first, List.of(write), first, write, null, List.of(new Step(now, restart)), null);
+                cluster,
+                first - 1,
+                first,
+                List.of(write),
+                first,
+                write,
+                null,
+                List.of(new Step(now, restart)),
+                null,
+                restart.format());
     }
 
     /** The same roster under a new revision. */
     public RosterHead rewritten(String newWrite) {
         return new RosterHead(
-                cluster, floor, revision + 1, writesWith(newWrite), epoch, digest, snapshot, steps, progress);
+                cluster, floor, revision + 1, writesWith(newWrite), epoch, digest, snapshot, steps, progress, format);
     }
 
     public RosterHead marked(ProgressMark mark) {
-        return new RosterHead(cluster, floor, revision, writes, epoch, digest, snapshot, steps, mark);
+        return new RosterHead(cluster, floor, revision, writes, epoch, digest, snapshot, steps, mark, format);
     }
 
     public RosterHead with(Change change, String newWrite, StoreTime now) {
@@ -131,7 +144,8 @@ public record RosterHead(
                 step.onto(digest),
                 snapshot,
                 longer,
-                progress);
+                progress,
+                format);
     }
 
     /** Its revision is above the reporter's too, since {@code recover} starts above the halted one whatever the store's clock says. */
@@ -139,7 +153,7 @@ public record RosterHead(
         RosterHead next = with(Change.halting(report.reason()), newWrite, now);
         long above = Math.max(revision, report.revision()) + 1;
         return new RosterHead(
-                cluster, floor, above, next.writes, next.epoch, next.digest, snapshot, next.steps, progress);
+                cluster, floor, above, next.writes, next.epoch, next.digest, snapshot, next.steps, progress, format);
     }
 
     /** Points at the snapshot, and drops the changes that it covers and that every poller has had time to see. */
@@ -158,7 +172,8 @@ public record RosterHead(
                 digest,
                 base,
                 List.copyOf(steps.subList(dropped, steps.size())),
-                progress);
+                progress,
+                format);
     }
 
     /** False if the two cannot be versions of one history: the bucket went back, and was then written again. */

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Failure;
@@ -40,6 +41,7 @@ final class RosterReader {
     private boolean formatChecked;
     private boolean skipsCluster;
     private StoreTime home = new StoreTime(0);
+    private @Nullable Cluster cluster;
     private Scheduler.Timer call = Scheduler.Timer.NONE;
 
     RosterReader(Context context, Supplier<Roster> known) {
@@ -56,8 +58,11 @@ final class RosterReader {
         skipsCluster = true;
     }
 
-    boolean isHome(StoreTime stamp) {
-        return skipsCluster || stamp.equals(home);
+    /** Raising the format stamps the cluster object anew, and the roster is told of both in one later write. */
+    boolean isHome(StoreTime stamp, int rosterFormat) {
+        return skipsCluster
+                || stamp.equals(home)
+                || (cluster != null && cluster.format() > rosterFormat && stamp.equals(cluster.raisedFrom()));
     }
 
     /** The next read begins with the cluster object again. */
@@ -78,6 +83,7 @@ final class RosterReader {
                 formatChecked = objection == null;
                 if (objection == null) {
                     home = requireNonNull(found).modified();
+                    cluster = Json.decode(found, Cluster.class).orElseThrow();
                     head(tag, reply);
                 } else {
                     reply.accept(new NoCluster(objection));
@@ -136,6 +142,7 @@ final class RosterReader {
 
     private static Reading undecodable(GetResult.Found found) {
         return Json.formatOf(found.body())
+                .filter(format -> format > Format.NEWEST)
                 .<Reading>map(format -> new NoCluster(Cluster.tooNew("the roster", format)))
                 .orElse(new Damaged("the roster is corrupt", found.now()));
     }

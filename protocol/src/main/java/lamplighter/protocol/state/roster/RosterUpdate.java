@@ -46,7 +46,8 @@ public record RosterUpdate(
                         digest,
                         known.snapshot(),
                         Stream.concat(known.steps().stream(), news.stream()).toList(),
-                        mark == null ? known.progress() : mark))
+                        mark == null ? known.progress() : mark,
+                        known.format()))
                 .filter(next -> next.mayFollow(known));
     }
 

@@ -73,7 +73,9 @@ public final class MembershipDiff {
                 if (beat.incarnation().equals(member.incarnation()) && state != member.state() && !isExcused(state)) {
                     states.put(member.number(), state);
                 }
-            } else if (beat.signal() == Beat.JOINING && !isStale(observed, beat, roster)) {
+            } else if (beat.signal() == Beat.JOINING
+                    && beat.knownFormats().newest() >= roster.format()
+                    && !isStale(observed, beat, roster)) {
                 // It was unsealed when read. It may have been admitted, sealed and dropped since, and must not return.
                 if (roster.mayHaveLeftSince(read.epoch(), beat.incarnation())) {
                     readIfStale(observed, read, roster);

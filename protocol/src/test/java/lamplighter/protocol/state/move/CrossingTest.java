@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -42,7 +43,7 @@ class CrossingTest {
 
     CrossingTest() {
         crossing = crossingFrom(context);
-        world.store("to/" + Cluster.KEY, Json.encode(new Cluster(Cluster.FORMAT, "c", false, move.root(), true, null)));
+        world.store("to/" + Cluster.KEY, Json.encode(new Cluster(Format.NEWEST, "c", false, move.root(), true, null)));
         world.store(BucketMove.KEY, Json.encode(move));
         world.store(KEY, Frozen.newborn(new byte[0]).inSource(move, KEY, null).body());
     }

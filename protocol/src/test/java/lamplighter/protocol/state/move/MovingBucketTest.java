@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -50,7 +51,7 @@ class MovingBucketTest {
         settle();
         bucket.put(new Write(written, tag, naming.getBytes(US_ASCII)), _ -> {});
         settle();
-        world.store("to/" + Cluster.KEY, Json.encode(new Cluster(Cluster.FORMAT, "c", false, move.root())));
+        world.store("to/" + Cluster.KEY, Json.encode(new Cluster(Format.NEWEST, "c", false, move.root())));
 
         bucket.follow(move);
         settle();

@@ -15,13 +15,13 @@ import lamplighter.operator.apps.SlotSplit;
 import lamplighter.operator.hosts.CatalogMaintenance;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Routing;
-import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
@@ -206,7 +206,7 @@ public final class EdgeMachine extends Machine {
     private void startProcess() {
         process = spawn(name());
         var profile = new EdgeProfile(
-                name(), pool(), name() + "#" + (disk == null ? ++keys : keys), Cluster.FORMAT, disk != null);
+                name(), pool(), name() + "#" + (disk == null ? ++keys : keys), Format.NEWEST, disk != null);
         links = (member, listener) -> {
             linksOpened++;
             return tampering(

@@ -1,0 +1,67 @@
+package lamplighter.protocol.kernel;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the field {@code format} into a record if any of its {@link Format4} fields has a value. */
+@SuppressWarnings("serial")
+final class FormatStamp extends BeanPropertyWriter {
+    static final String FIELD = "format";
+
+    private final List<BeanPropertyWriter> marked;
+
+    private FormatStamp(List<BeanPropertyWriter> marked) {
+        super(marked.getFirst(), PropertyName.construct(FIELD));
+        this.marked = marked;
+    }
+
+    static SimpleModule module() {
+        return new SimpleModule().setSerializerModifier(new BeanSerializerModifier() {
+            @Override
+            public List<BeanPropertyWriter> changeProperties(
+                    SerializationConfig config, BeanDescription type, List<BeanPropertyWriter> fields) {
+                List<BeanPropertyWriter> marked = fields.stream()
+                        .filter(field -> field.getAnnotation(Format4.class) != null)
+                        .toList();
+                var written = new ArrayList<>(fields);
+                if (!marked.isEmpty()) {
+                    written.add(new FormatStamp(marked));
+                }
+                return written;
+            }
+        });
+    }
+
+    @Override
+    public void serializeAsField(Object record, JsonGenerator out, SerializerProvider provider) throws Exception {
+        for (BeanPropertyWriter field : marked) {
+            if (isValue(field.get(record))) {
+                out.writeNumberField(FIELD, 4);
+                return;
+            }
+        }
+    }
+
+    private static boolean isValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> false;
+            case Boolean flag -> flag;
+            case Number number -> number.doubleValue() != 0;
+            case Collection<?> items -> !items.isEmpty();
+            case Map<?, ?> entries -> !entries.isEmpty();
+            case String text -> !text.isEmpty();
+            default -> true;
+        };
+    }
+}
