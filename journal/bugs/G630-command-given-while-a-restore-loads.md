@@ -1,4 +1,4 @@
-# G630: a command that is given while a restore loads takes an earlier customer's name (open)
+# G630: a command that is given while a restore loads takes an earlier customer's name
 
 **Found by** an independent test of the fix for [G590](G590-stalled-command-across-a-restore.md). ad304d0d has it too; 0.6.0 was not run.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `Rebuild` takes the time from a listing before the load, and stamps the new catalog's release of names with it. A command from after that listing seems to have known of the restore.
 
-**Why it is open.** No fix was tried.
+**Fix.** `NewCatalog` reads the store's time itself, after the catalog's pages are written and just before its head. Reading it in `Rebuild`, after the slots, passed the test too, but left out the pages, which take seconds for millions of names.
+A command with a precondition does not depend on that time at all.
 
-**Test.** `LateFirstReadTest.evenIfItWasGivenWhileARestoreLoaded` is expected to fail.
+**Test.** `LateFirstReadTest.evenIfItWasGivenWhileARestoreLoaded`.

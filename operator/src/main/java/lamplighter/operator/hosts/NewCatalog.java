@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
@@ -35,21 +37,26 @@ public final class NewCatalog {
             List<Row> rows,
             Revision.Totals totals,
             @Nullable ETag replaces,
-            StoreTime now,
             Progress progress) {
         Context context = session.context();
         var empty = CatalogHead.empty(
                 version - 1, version, totals.slotLimit(), CatalogHead.USUAL_PAGE_SIZE, context.uniqueId());
+        ChangedRows changed = ChangedRows.of(rows);
+        String write = context.uniqueId();
         var counts = new SlotCounts.Tally(SlotCounts.NONE);
         rows.forEach(row -> counts.replace(null, row));
         // Any name may now be another customer's than when a stalled command was given.
-        var revision =
-                new Revision(empty, ChangedRows.of(rows), totals, counts.counts(), context.uniqueId(), now, true);
+        Function<StoreTime, Revision> at =
+                now -> new Revision(empty, changed, totals, counts.counts(), write, now, true);
+        Revision revision = at.apply(new StoreTime(0));
         CompletableFuture<Optional<List<PageRef>>> pages = revision.isDueForCompaction(List.of())
                 ? new Compactor(session, new Catalog(empty, new ETag(""), List.of()), progress, _ -> {})
                         .run(revision.changed(), version)
                 : completedFuture(Optional.of(List.of()));
-        return pages.thenApply(written -> revision.head(written.orElseThrow()))
+        // The time is read last, since a command that is given while the pages are written knows nothing of them
+        // either.
+        return pages.thenCompose(written -> Futures.list(context, CatalogHead.KEY)
+                        .thenApply(listing -> at.apply(listing.now()).head(written.orElseThrow())))
                 .thenCompose(head -> Commit.write(session, replaces, head)
                         .thenCompose(landed ->
                                 landed ? session.headCopy().save(head).thenApply(_ -> true) : completedFuture(false)));

@@ -51,7 +51,7 @@ record NewCluster(Session session, String id, StoreTime now, Progress progress) 
         Context context = session.context();
         long floor = Math.max(conversion.highest() + OldRoster.FENCE_RISE, now.epochMillis());
         return NewCatalog.write(
-                        session, conversion.version(), conversion.rows(), conversion.totals(slots), null, now, progress)
+                        session, conversion.version(), conversion.rows(), conversion.totals(slots), null, progress)
                 .thenAccept(NewCluster::check)
                 .thenCompose(_ -> LostSlots.note(context, conversion.slotsWithLostApps()))
                 .thenCompose(_ -> create(new Write(Cluster.KEY, null, Json.encode(new Cluster(Format.NEWEST, id)))))

@@ -194,7 +194,7 @@ public final class Rebuild {
                                                         limit,
                                                         timings.settings().budget())))
                 .thenCompose(_ -> LostSlots.note(context, slotsWithLostApps))
-                .thenCompose(_ -> NewCatalog.write(session, floor, rows, totals, catalog.tag(), now, progress))
+                .thenCompose(_ -> NewCatalog.write(session, floor, rows, totals, catalog.tag(), progress))
                 .thenCompose(landed -> {
                     if (!landed) {
                         throw new Overtaken(CatalogHead.KEY);

@@ -183,7 +183,6 @@ class LateFirstReadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G630-command-given-while-a-restore-loads.md", withExceptions = Gap.class)
     void evenIfItWasGivenWhileARestoreLoaded() {
         var archive = new ArchiveInMemory(new TreeMap<>());
         world.await(Backup.run(cluster.context, archive, Progress.NONE));
@@ -200,9 +199,7 @@ class LateFirstReadTest {
 
         world.runUntil(remove(given)::isDone);
 
-        if (cluster.rows().stream().noneMatch(row -> row.isLive() && row.app().equals("alice"))) {
-            throw new Gap();
-        }
+        assertThat(cluster.rows()).anyMatch(row -> row.isLive() && row.app().equals("alice"));
     }
 
     private CompletableFuture<?> stall(Function<HostChanges, CompletableFuture<?>> command) {
