@@ -1,4 +1,4 @@
-# G615: an edge with the old address halts a fleet that was moved and then recovered (open)
+# G615: an edge with the old address halts a fleet that was moved and then recovered
 
 **Found by** the simulator: seed 9503134 at 55576fdb. It was not tried on real processes.
 
@@ -8,7 +8,7 @@ At 239.2 s it reports the roster missing, 57 ms after a warden wrote it. At 241.
 **Cause**, by reading. A recovery in an emptied bucket works at the top, not under the move's root. `MovingBucket.routeOf` reads under that root until `end` calls `findAgain`.
 `Crossing.getFromSource` learns that the move is over, but asks the same root again, and returns its 404. An edge that has no roster yet only waits. One that has a roster takes it for damage.
 
-**Not tried.** Ending the route as soon as any check finds the move over, before the read is repeated. That changes where every late node reads and writes, and needs a campaign.
+**Fix.** The route ends as soon as any check finds the move over, before the call is repeated.
 
-**Test.** `KnownGapsTest.anEdgeWithTheOldAddressHaltsNoFleetThatWasRecoveredAfterAMove` is expected to fail.
-Boxes died in 10 of 12 draws after a cut of 28 s, and in none after one of 5 s.
+**Test.** `KnownGapsTest.anEdgeWithTheOldAddressHaltsNoFleetThatWasRecoveredAfterAMove`.
+Before the fix, boxes died in 10 of 12 draws after a cut of 28 s, and in none after one of 5 s.

@@ -79,7 +79,7 @@ public final class Transfer {
         this.target = wholeTarget.on(new Vacancies(wholeTarget.on(place)));
         roster = fleet.rosters().roster();
         this.progress = progress;
-        crossing = new Crossing(source, move, place, wholeTarget.bucket());
+        crossing = new Crossing(source, move, place, wholeTarget.bucket(), () -> {});
     }
 
     /** Whether the key is one of the cluster's. The bucket may hold other things, even in the same folders, and they are left alone. */

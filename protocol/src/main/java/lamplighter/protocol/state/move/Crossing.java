@@ -74,13 +74,16 @@ public final class Crossing implements Bucket {
 
     private final Map<String, Integer> writes = new HashMap<>();
     private final LocalTick turn;
+    private final Runnable whenOver;
     private boolean isFenced;
 
     /**
      * @param context on the source
      * @param target the part of {@code wholeTarget} under the move's root
+     * @param whenOver runs as soon as a call finds the move over, before the call is repeated in the target
      */
-    public Crossing(Context context, BucketMove move, Bucket target, Bucket wholeTarget) {
+    public Crossing(Context context, BucketMove move, Bucket target, Bucket wholeTarget, Runnable whenOver) {
+        this.whenOver = whenOver;
         this.scheduler = context.scheduler();
         this.move = move;
         this.source = context.bucket();
@@ -430,7 +433,10 @@ public final class Crossing implements Bucket {
         check.ask(failed, standing -> {
             switch (standing) {
                 case UNDER_WAY -> yes.run();
-                case OVER -> no.run();
+                case OVER -> {
+                    whenOver.run();
+                    no.run();
+                }
                 case FORGOTTEN -> failed.accept(FORGOTTEN);
             }
         });

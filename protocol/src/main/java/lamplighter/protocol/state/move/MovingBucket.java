@@ -195,10 +195,7 @@ public final class MovingBucket implements Bucket {
 
     /** A bucket is told from a copy by the cluster object's stamp, which the target vouches for only once the move is over. */
     private void atHome(Route known, Consumer<Failure> failed, Runnable inSource, Runnable again) {
-        known.crossing().ifUnderWay(failed, inSource, () -> {
-            end(known);
-            again.run();
-        });
+        known.crossing().ifUnderWay(failed, inSource, again);
     }
 
     private void onward(Route known, Consumer<Failure> failed, Consumer<Bucket> call) {
@@ -265,7 +262,13 @@ public final class MovingBucket implements Bucket {
         var place = new ClusterBucket(whole, move.root());
         var target = new MovingBucket(context.on(place), buckets, moved);
         target.arriving = true;
-        return new Route(move, new Crossing(context, move, target, whole), place, target);
+        // A recovery in the emptied target works outside the move's root, where a repeated read would miss everything.
+        Runnable whenOver = () -> {
+            if (route != null && route.move().id().equals(move.id())) {
+                end(route);
+            }
+        };
+        return new Route(move, new Crossing(context, move, target, whole, whenOver), place, target);
     }
 
     private void carry(Route known, List<String> keys) {

@@ -101,6 +101,6 @@ class CrossingTest {
 
     private Crossing crossingFrom(Context source) {
         var whole = new PrefixedBucket(context.bucket(), "to/");
-        return new Crossing(source, move, new PrefixedBucket(whole, move.root()), whole);
+        return new Crossing(source, move, new PrefixedBucket(whole, move.root()), whole, () -> {});
     }
 }

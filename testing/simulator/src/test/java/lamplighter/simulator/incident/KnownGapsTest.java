@@ -500,7 +500,6 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G615-old-address-halts-a-recovered-fleet.md", withExceptions = Gap.class)
     void anEdgeWithTheOldAddressHaltsNoFleetThatWasRecoveredAfterAMove() {
         for (seed = 1; seed <= 12; seed++) { // The edge's first reads race, so there are several draws.
             restartAnEdgeAfterAMoveAndARecovery();
