@@ -1,7 +1,9 @@
 package lamplighter.operator.move;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
@@ -57,11 +59,31 @@ public final class ClusterMove {
 
     public CompletableFuture<Result> run() {
         return requireSource()
-                .thenCompose(_ -> Session.once(
-                        cluster,
-                        fleet -> Session.once(
-                                source,
-                                from -> Session.once(target, into -> run(fleet, from.context(), into.context())))));
+                .thenCompose(_ -> Session.once(whole, all -> Ending.clusterIn(all.context())))
+                .thenCompose(first -> Session.once(
+                                cluster,
+                                fleet -> Session.once(
+                                        source,
+                                        from -> Session.once(
+                                                target, into -> run(fleet, from.context(), into.context()))))
+                        .exceptionallyCompose(failure -> explain(failure, first.map(Cluster::root))));
+    }
+
+    /** A cluster that has left and come back lies under another root, and the one that this run knows looks damaged. */
+    private CompletableFuture<Result> explain(Throwable failure, Optional<String> root) {
+        if (!(Futures.cause(failure) instanceof OperatorException refusal)
+                || refusal.kind() != OperatorException.Kind.UNUSABLE) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return Session.once(whole, all -> Ending.clusterIn(all.context())).handle((now, unread) -> {
+            throw unread == null
+                            && now.filter(Cluster::isReady)
+                                    .map(Cluster::root)
+                                    .filter(other -> !root.equals(Optional.of(other)))
+                                    .isPresent()
+                    ? Meanwhile.heldUp()
+                    : refusal;
+        });
     }
 
     /** An emptied source cannot say whether its move had ended. If it had, a restore there would make a second fleet. */

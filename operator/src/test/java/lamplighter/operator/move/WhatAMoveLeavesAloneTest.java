@@ -19,7 +19,6 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The other buckets are prefixes of the first. */
 class WhatAMoveLeavesAloneTest {
@@ -75,7 +74,6 @@ class WhatAMoveLeavesAloneTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G633-late-mover-asks-for-recover.md", withExceptions = Gap.class)
     void aMoverThatStalledAtItsProposalDoesNotCallThatClusterDamaged() {
         world.await(Init.run(context.on(open(SECOND)), 4, CatalogHead.USUAL_PAGE_SIZE));
         var slow = new HeldCalls(world.context("slow"));
@@ -95,9 +93,6 @@ class WhatAMoveLeavesAloneTest {
         slow.release();
         world.runUntil(late::isDone);
 
-        if (late.exceptionNow().toString().contains("lamplighter recover")) {
-            throw new Gap();
-        }
         assertThat(late.exceptionNow()).hasMessageFindingMatch("held up for too long|since this command was given");
     }
 
