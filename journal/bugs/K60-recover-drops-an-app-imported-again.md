@@ -9,6 +9,10 @@
 **Fix.** A deletion leaves a fence in its slot. State is dropped only if it lies in that slot and has no fence. Any other comes back as an app with no hostname, and `recover` names it.
 So an old binding can now bring back a deleted app that had once lost a hostname. That is the lesser harm: it can be deleted again.
 
-**What is left.** If the catalog goes back to the moment in which the deletion was under way, the deletion is finished, by `recover` as by any edge, and takes the later state with it. Import under a new id to rule that out.
+That left one case. If the catalog went back to the moment in which the deletion was under way, the deletion was finished, by `recover` as by any edge, and took the later state with it.
 
-**Test.** `TornCopyTest.anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState`.
+**Fix, in 0.7.0.** An import refuses the id of a deleted app, even with `--adopt`. Skipping the drop where the slot has the deletion's fence lost on paper: taking the app's hostnames leaves the same fence.
+
+**What is left.** The catalog forgets a deleted id after 10,000 versions, or once another app of that name is made in its slot. The case then needs an import of that id, and a store that goes back past both.
+
+**Test.** `TornCopyTest.anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState` and `theIdOfADeletedAppIsRefusedWhateverTheOperatorPermits`.

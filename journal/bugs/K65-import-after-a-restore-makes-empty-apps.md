@@ -9,6 +9,10 @@
 **Fix.** The catalog's head says that it comes from a backup. An import then refuses an unknown id, as it does a deleted one, unless it has `--adopt`.
 Doing that after every `recover` was rejected: once the catalog is lost, each app that never committed is unknown too, and the import that mends that would fail.
 
-**What is left.** A catalog that `recover` took from an old disk has no such mark. An import of a later export makes its newer apps empty.
+That left a catalog which `recover` took from an old disk: an import of a later export made its newer apps empty.
 
-**Test.** `BackupTest.anAppThatIsNewerThanTheBackupComesBackEmptyOnlyOnTheOperatorsWord`.
+**Fix, in 0.7.0.** Nothing tells an old disk from a current one, so `recover` marks every catalog that it could read whole. No import needs to mend such a catalog. One that has lost rows is marked only if state is lost too, as before.
+
+**What is left.** An old disk that has also lost its catalog and that catalog's spare copy.
+
+**Test.** `BackupTest.anAppThatIsNewerThanTheBackupComesBackEmptyOnlyOnTheOperatorsWord`, and `TornCopyTest.anAppThatIsNewerThanAnOldDiskComesBackEmptyOnlyOnTheOperatorsWord`.

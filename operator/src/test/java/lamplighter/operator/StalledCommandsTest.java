@@ -151,6 +151,7 @@ class StalledCommandsTest {
     }
 
     private void importShop() {
+        cluster.forgetDeleted(SHOP, shop.id());
         var export = List.of(new Assignment(SHOP, SHOP, shop.id()));
         cluster.world.await(
                 new HostChanges(cluster.world.context("import")).add(export, new Permits(false, true), Progress.NONE));

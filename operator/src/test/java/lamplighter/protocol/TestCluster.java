@@ -18,7 +18,9 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import lamplighter.operator.Progress;
+import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.OperatorMover;
+import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.fleet.Init;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.HostChanges;
@@ -161,6 +163,15 @@ public final class TestCluster {
     }
 
     /** The live hostnames. */
+    /** Makes the catalog forget a deleted app, as it does in time: a later app of that name in the same slot takes its row. */
+    public void forgetDeleted(String name, AppId id) {
+        while (catalog().named(name).stream()
+                .anyMatch(row -> row instanceof AppRow app && app.id().equals(id))) {
+            world.await(new AppDefinitions(context, changes, Sealer.NONE).create(name, Map.of()));
+            world.await(changes.deleteApp(name));
+        }
+    }
+
     public List<HostRow> rows() {
         return HostRow.among(catalog().rows().toList()).stream()
                 .filter(HostRow::isLive)

@@ -157,9 +157,7 @@ final class AppChoice {
             return "the id %s is that of app %s; leave app_id empty to make %s a new app"
                     .formatted(id, other.name(), name);
         }
-        return permits.adopt()
-                ? null
-                : "the app with id %s was deleted; leave app_id empty to make %s a new app, or use --adopt to give it that app's files"
-                        .formatted(id, name);
+        return "the app with id %s was deleted, and an id is never used again; leave app_id empty to make %s a new app"
+                .formatted(id, name);
     }
 }

@@ -125,7 +125,9 @@ final class Salvage {
                                 .orElse(Math.max(slotsInUse(), CatalogHead.DEFAULT_SLOTS)),
                         catalog.head().filter(CatalogHead::splitting).isPresent(),
                         catalog.head().map(CatalogHead::apps).orElse(0L),
+                        // A whole catalog may be an old disk's, which looks like any other.
                         lacksApps
+                                || catalog.isWhole()
                                 || catalog.head()
                                         .filter(CatalogHead::mayLackApps)
                                         .isPresent()));

@@ -87,9 +87,38 @@ class TornCopyTest {
     }
 
     @Test
+    void theIdOfADeletedAppIsRefusedWhateverTheOperatorPermits() {
+        var export =
+                List.of(new Assignment(SHOP, SHOP, cluster.routed(SHOP).app().id()));
+        deleteShop();
+
+        assertThatThrownBy(() -> world.await(cluster.changes.add(export, new Permits(true, true, true), Progress.NONE)))
+                .hasMessageContaining("never used again");
+    }
+
+    @Test
+    void anAppThatIsNewerThanAnOldDiskComesBackEmptyOnlyOnTheOperatorsWord() {
+        Runnable oldDisk = world.backUp();
+        cluster.add("later.example", null);
+        cluster.commit("later.example", "confirmed");
+        var export = List.of(new Assignment(
+                "later.example",
+                "later.example",
+                cluster.routed("later.example").app().id()));
+        recoverFrom(oldDisk);
+
+        assertThatThrownBy(() -> world.await(cluster.changes.add(export, new Permits(false, false), Progress.NONE)))
+                .hasMessageContaining("--start-empty");
+        assertThat(world.await(cluster.changes.add(export, new Permits(false, false, true), Progress.NONE))
+                        .added())
+                .isOne();
+    }
+
+    @Test
     void anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState() {
         AppId id = cluster.routed(SHOP).app().id();
         deleteShop();
+        cluster.forgetDeleted(SHOP, id);
         Runnable olderCatalog = catalog();
         world.await(
                 cluster.changes.add(List.of(new Assignment(SHOP, SHOP, id)), new Permits(false, true), Progress.NONE));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes names the last few writes, this one last: that makes the body unique (rule 2), and tells a successor
  *     from another history
  * @param recovered the version at which {@code recover} last rebuilt the catalog, or 0
- * @param restored whether it comes from a backup, or has lost rows together with state. Null until it is rebuilt, and after a write by 0.6.0.
+ * @param restored whether it may be from an earlier time, or has lost rows together with state. Null until it is rebuilt, and after a write by 0.6.0.
  * @param slotLimit app number n gets slot n modulo this
  * @param splitting whether apps are still to be spread over the slots, since the limit was raised
  * @param pageSize the entries at which a page is full. The bounds of the log follow from it.
