@@ -13,7 +13,7 @@ The release that hands over must have this, so an upgrade from 0.6.0 does not.
 | option | why not |
 |---|---|
 | List the pages while the slot's apps stop (17d9be92) | The slot was dark, so the listing had 3 s, and the copies were dropped after that. It saw no corrupt page, and wrote nothing back if an inner page had no copy. |
-| `backup` orders the write-back, as [`recover` does](G102-recover-destroys-what-an-owner-holds.md) | It promises only to read. |
+| `backup` orders the write-back, as [`recover` does](G102-recover-destroys-what-an-owner-holds.md) | It promised only to read. This is what 0.7.0 does. |
 | Read every page in every check | Not built. A box holds up to 1 GiB in about 60,000 pages. An upgrade has 45 s and a shutdown 125 s, and a million apps have some 350,000 pages, which is over two minutes of the whole spare rate. |
 
 **Cost.** For each slot with pages, one listing or up to four reads in each round. A round is at most 20 s in a small fleet, and about six minutes with 600 boxes and 8,192 slots. If all have pages, that is about 30 listings a second, or 30 to 120 reads;
@@ -22,9 +22,12 @@ this is computed, and not measured. A page that lasts until a check is read back
 **Damage that keeps the tag.** The last check, before a handover or an upgrade, goes on to read the pages that the listing vouched for, until 10 s have passed. That costs a read for each page, and delays a handover by up to as long.
 A slot that goes with no such check [keeps its copies](G431-copies-end-with-the-incarnation.md).
 
-**What is left.** The steady round does not see such damage in a slot of over four pages, so a backup names those apps as lost. It does so too while the owner puts its checks off because the bucket is strained.
-A backup only reads, so it cannot ask for more, and the table says why no round reads everything. `recover` mends both.
-A drain misses what it cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
+**The backup asks, in 0.7.0.** The steady round does not see such damage in a slot of over four pages, and is put off while the bucket is strained, so a backup named those apps as lost.
+"A backup only reads" was a choice, and the only obstacle. A backup has just read every page, so it knows which are bad, and now orders their write-back as `recover` does. A sound bucket still gets no write.
+If the order is refused or unanswered, the backup waits for a round as before. An operator's drain has no deadline, so it now reads every page before a slot goes.
+
+**What is left.** A shutdown and an upgrade in place have deadlines, and miss such damage in what they cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
+All of these need a store that damages what it has confirmed.
 
 **Reading every page in turn.** A backup's reads leave no trace, and no listing shows this damage. So an owner sees the same with and without it, and can only find it by reading all its pages, all the time.
 The commit "Try reading every page of state in turn" does that, with three pages in each round, and has a backup wait until all have had their turn. In one slot whose every page had rotted, on virtual time:
@@ -40,6 +43,6 @@ A first version counted the pages that the backup could reach. A rotten inner pa
 It works, and was taken out for its cost. A large slot's round goes from one request to four, for ever, which was not run against the large incidents. A backup waits as long for a page that nobody has:
 by computation, an hour and a half with a million apps.
 It was put back in 7186cbd5, and undone again after an independent test. In a slot that is written to, new pages sort after the cursor, so the old ones never had their turn.
-And replaced pages counted towards a backup's wait, which grew to 3,365 s for a slot of 66 KB. Left to try: read the page that was read longest ago, and count only live ones.
+And replaced pages counted towards a backup's wait, which grew to 3,365 s for a slot of 66 KB.
 
-**Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `andABackupHasItToo`, which is expected to fail. The script is `upgrade-in-place-drops-the-only-copy`.
+**Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `aDrainEndsOnlyOnceItsBoxHasReadEveryPage`. `soDoesAShutdown` is expected to fail. The script is `upgrade-in-place-drops-the-only-copy`.

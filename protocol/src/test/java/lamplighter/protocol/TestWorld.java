@@ -58,6 +58,8 @@ public final class TestWorld {
     private long serial;
     private Duration stampsBehind = Duration.ZERO;
     private Duration clockStep = Duration.ZERO;
+    private String slowPrefix = "";
+    private Duration slowBy = Duration.ZERO;
     private double lostReplies;
     private @Nullable Failure outage;
     private @Nullable String failingPrefix;
@@ -164,7 +166,7 @@ public final class TestWorld {
         }
 
         private <R> void call(String kind, String key, Consumer<R> reply, Consumer<Failure> fail, Supplier<R> apply) {
-            schedule(latency(), () -> {
+            schedule(latency().plus(kind.equals("get") && key.startsWith(slowPrefix) ? slowBy : Duration.ZERO), () -> {
                 calls.add(new Call(name, kind, key, now()));
                 Failure failure = (name.equals(failingOnce) && failed.add(kind + " " + key))
                                 || (failingPrefix != null && key.startsWith(failingPrefix))
@@ -287,6 +289,11 @@ public final class TestWorld {
     /** From now on a get of the key says that it is missing, and listings still show it. */
     public void hideFromGets(String key) {
         unreadable.add(key);
+    }
+
+    public void slowReadsUnder(String prefix, Duration by) {
+        slowPrefix = prefix;
+        slowBy = by;
     }
 
     /** Running the result puts the bucket back as it is now. */

@@ -40,7 +40,7 @@ import lamplighter.protocol.state.roster.RosterChoices;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a running fleet, and only reads its bucket. The copy has every commit and change that was confirmed before it began.
+ * Copies a running fleet, and only reads a bucket that has lost nothing. The copy has every commit and change that was confirmed before it began.
  *
  * <p>It reads the catalog, then the state of each app in it, and then the catalog again. That last version is the one that is kept, so
  * the hostnames are those of one moment, and no app that was deleted meanwhile comes back without its state. An app that was
@@ -66,12 +66,12 @@ public final class Backup {
     private long highest;
     private int slotsDone;
 
-    private Backup(Session session, @Nullable BucketAddress origin, Archive archive, Progress progress) {
+    private Backup(Context outer, Session session, @Nullable BucketAddress origin, Archive archive, Progress progress) {
         this.origin = origin;
         this.session = session;
         this.progress = progress;
         slots = new Slots(session, progress);
-        repaired = new RepairedSlots(session, progress);
+        repaired = new RepairedSlots(outer, session, progress);
         writer = new BackupWriter(archive);
     }
 
@@ -85,7 +85,7 @@ public final class Backup {
         return Session.once(
                 context,
                 session -> session.catalog(List.of(Range.SLOTS))
-                        .thenCompose(new Backup(session, origin, archive, progress)::run));
+                        .thenCompose(new Backup(context, session, origin, archive, progress)::run));
     }
 
     private CompletableFuture<Result> run(Catalog first) {

@@ -3,6 +3,7 @@ package lamplighter.operator.recovery;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Has running owners write back the bindings and pages that the bucket has lost. That comes before a recovery's halt, at which they give
  * up their copies. An owner that does not answer in time holds no recovery up, and a fleet that is halted already has no owners.
  */
-final class OwnersCopies {
+public final class OwnersCopies {
     /** An owner hears of a touch with its next read of the roster, and then needs a few calls. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -71,8 +72,7 @@ final class OwnersCopies {
                                         progress,
                                         this::look)))
                 .thenCompose(_ -> awaitBindings())
-                .thenCompose(_ -> Session.each(
-                        paged, SlotContents.SLOTS_AT_ONCE, STAGE, progress, slot -> awaitPages(slot, List.of())));
+                .thenCompose(_ -> Session.each(paged, SlotContents.SLOTS_AT_ONCE, STAGE, progress, this::awaitPages));
     }
 
     private CompletableFuture<Integer> countSlots() {
@@ -115,22 +115,41 @@ final class OwnersCopies {
                 });
     }
 
-    /** A page that comes back may name others that are lost. */
-    private CompletableFuture<Void> awaitPages(int slot, List<Branch> asked) {
+    private CompletableFuture<?> awaitPages(int slot) {
         return session.slots()
                 .read(slot)
                 .thenCompose(stored -> SlotContents.current(session, stored.binding()))
-                .thenCompose(contents -> asked.containsAll(contents.lostPages())
-                        ? Futures.done()
-                        : session.each(
-                                        contents.lostPages(),
-                                        page -> orders.give(slot, new Order.WriteBack(page.first()), PATIENCE))
-                                .thenCompose(_ -> awaitPages(slot, contents.lostPages())))
+                .thenCompose(contents -> repair(session, orders, contents))
                 .exceptionally(failure ->
                         passOver(failure, OperatorException.Kind.UNUSABLE, OperatorException.Kind.UNAVAILABLE));
     }
 
-    private static @Nullable Void passOver(Throwable failure, OperatorException.Kind... kinds) {
+    /** Asks the slot's owner for its lost pages. Completes with the slot as it is then, or with nothing if no answer came. */
+    public static CompletableFuture<Optional<SlotContents>> repair(
+            Session session, Orders orders, SlotContents contents) {
+        int slot = contents.binding().slot();
+        List<Branch> lost = contents.lostPages();
+        if (lost.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.of(contents));
+        }
+        return session.each(lost, page -> orders.give(slot, new Order.WriteBack(page.first()), PATIENCE))
+                .thenApply(_ -> true)
+                .exceptionally(failure -> {
+                    passOver(failure, OperatorException.Kind.UNUSABLE, OperatorException.Kind.UNAVAILABLE);
+                    return false;
+                })
+                .thenCompose(answered -> !answered
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : session.slots()
+                                .read(slot)
+                                .thenCompose(stored -> SlotContents.current(session, stored.binding()))
+                                // A page that has come back may name others that are lost.
+                                .thenCompose(later -> lost.containsAll(later.lostPages())
+                                        ? CompletableFuture.completedFuture(Optional.of(later))
+                                        : repair(session, orders, later)));
+    }
+
+    private static <T> @Nullable T passOver(Throwable failure, OperatorException.Kind... kinds) {
         if (Futures.cause(failure) instanceof OperatorException refusal
                 && List.of(kinds).contains(refusal.kind())) {
             return null;

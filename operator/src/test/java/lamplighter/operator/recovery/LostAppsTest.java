@@ -7,16 +7,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.operator.backup.ArchiveInMemory;
 import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.LostStateRestore;
+import lamplighter.operator.fleet.Draining;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.bucket.Failure;
+import lamplighter.protocol.kernel.bucket.PutResult;
+import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
@@ -297,15 +302,59 @@ class LostAppsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G109-only-copy-of-a-page-is-dropped.md",
-            withExceptions = AssertionError.class)
     void andABackupHasItToo() {
         TestCluster oneSlot = withRottenPages(40);
 
         var backup = Backup.run(oneSlot.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
 
         assertThat(oneSlot.world.await(backup).lostApps()).isEmpty();
+    }
+
+    @Test
+    void aBackupThatMayNotWriteWaitsForTheOwnersOwnCheck() {
+        cluster.startBoxes("b");
+        world.runFor(Duration.ofMinutes(3));
+        world.erase(world.keys(StatePage.PREFIX).getFirst());
+        var readOnly = new HeldCalls(world.context("backup")) {
+            @Override
+            public void put(Write write, Consumer<PutResult> reply) {
+                cluster.context
+                        .scheduler()
+                        .execute(() -> reply.accept(new Failure(Failure.Kind.REJECTED, "access denied")));
+            }
+        };
+
+        var backup = Backup.run(readOnly.context(), new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
+
+        assertThat(world.await(backup).lostApps()).isEmpty();
+    }
+
+    @Test
+    void aDrainEndsOnlyOnceItsBoxHasReadEveryPage() {
+        handOverSlowPages(oneSlot ->
+                oneSlot.world.await(Draining.drain(oneSlot.context, "a", Duration.ofMinutes(5), Progress.NONE)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/G109-only-copy-of-a-page-is-dropped.md",
+            withExceptions = AssertionError.class)
+    void soDoesAShutdown() {
+        handOverSlowPages(oneSlot -> oneSlot.shutDown("a"));
+    }
+
+    private static void handOverSlowPages(Consumer<TestCluster> empty) {
+        TestCluster oneSlot = withRottenPages(400);
+        oneSlot.launchBox("test", "b");
+        oneSlot.world.runUntil(() -> oneSlot.status().roster().named("b") != null);
+        oneSlot.world.slowReadsUnder(StatePage.PREFIX, Duration.ofMillis(500));
+
+        empty.accept(oneSlot);
+        oneSlot.powerOff("a");
+
+        assertThat(oneSlot.world.keys(StatePage.PREFIX))
+                .isNotEmpty()
+                .allMatch(page -> StatePage.isWhole(page, oneSlot.world.body(page)));
     }
 
     @ParameterizedTest

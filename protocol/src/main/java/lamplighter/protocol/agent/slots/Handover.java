@@ -38,6 +38,7 @@ final class Handover {
     /** @param urgent whether requests that outlast the drain timeout may be cut for it */
     record Reason(String text, boolean urgent) {
         static final Reason REBALANCING = new Reason("rebalancing", false);
+        static final Reason DRAINED = new Reason("it was drained", true);
     }
 
     private static final Reason ORDERED = new Reason("an operator moved its app", true);
@@ -135,7 +136,8 @@ final class Handover {
     /** The box may have the only copy of one, and gives that up with the slot. If not, the holding is told to proceed once they are. */
     boolean pagesAreStored() {
         if (pagesChecked == null) {
-            pagesChecked = ownership.pageChecks().checkLast(List.of(holding));
+            // A drained box may be turned off as soon as it is empty, and unlike a shutdown a drain has no deadline.
+            pagesChecked = ownership.pageChecks().checkLast(List.of(holding), () -> Reason.DRAINED.equals(why.get()));
             if (!pagesChecked.isDone()) {
                 Futures.then(context.scheduler(), pagesChecked, _ -> holding.proceed());
             }

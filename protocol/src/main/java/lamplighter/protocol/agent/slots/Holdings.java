@@ -328,7 +328,7 @@ public final class Holdings {
 
     /** Completes once the bucket has every page of these slots of which this box has a copy. */
     public CompletableFuture<Void> writeBackLostPages() {
-        return pageChecks.checkLast(held.values()).thenAccept(_ -> {});
+        return pageChecks.checkLast(held.values(), () -> false).thenAccept(_ -> {});
     }
 
     /** While so, no commit, claim or handover begins. */
@@ -507,7 +507,7 @@ public final class Holdings {
         if (emptying || member == null) {
             return new Handover.Reason("it was shutting down", true);
         } else if (follower.roster().isDrained(member.profile())) {
-            return new Handover.Reason("it was drained", true);
+            return Handover.Reason.DRAINED;
         }
         // Nobody empties a box on probation, so a slot that leaves it may be going for one app's sake.
         return member.state() == BoxState.SERVING

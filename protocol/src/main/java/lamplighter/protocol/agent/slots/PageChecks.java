@@ -25,7 +25,7 @@ import lamplighter.protocol.state.roster.Roster;
 
 /**
  * Writes back the pages that the bucket has lost or corrupted, while this box still has a copy. Each slot is checked before its copies
- * are given up, and once in every round, since a backup only reads and so cannot ask for it.
+ * are given up, and once in every round, for a backup that may only read, and so cannot ask for it.
  */
 final class PageChecks {
     /** So many reads cost less than a listing, and also show damage that has left the tag as it was. */
@@ -70,22 +70,34 @@ final class PageChecks {
     /**
      * For slots whose copies are about to be given up. Damage can leave a tag as it was, so it goes on to read what a listing vouched for.
      * Completes with whether it had time for all of that.
+     *
+     * @param hasTime whether the reading may go on past {@link #LONGEST_READING}
      */
-    CompletableFuture<Boolean> checkLast(Collection<Holding> holdings) {
+    CompletableFuture<Boolean> checkLast(Collection<Holding> holdings, BooleanSupplier hasTime) {
         List<Holding> all = List.copyOf(holdings);
         LocalTick began = context.now();
         var unread = new ArrayList<String>();
         return Fanout.each(all, SLOTS_AT_ONCE, holding -> check(holding).thenAccept(unread::addAll))
-                .thenCompose(
-                        _ -> unread.isEmpty() ? completedFuture(true) : readUntil(began.plus(LONGEST_READING), unread));
+                .thenCompose(_ -> unread.isEmpty()
+                        ? completedFuture(true)
+                        : readUntil(began.plus(LONGEST_READING), hasTime, unread));
     }
 
     /** Only the reads end then. A page that one has shown damaged is written back, however long that takes. */
-    private CompletableFuture<Boolean> readUntil(LocalTick deadline, List<String> keys) {
+    private CompletableFuture<Boolean> readUntil(LocalTick deadline, BooleanSupplier hasTime, List<String> keys) {
         var reads = new Scope(context);
         var repairs = new ArrayList<CompletableFuture<?>>();
         var inTime = new CompletableFuture<Boolean>();
-        reads.context().at(deadline, () -> inTime.complete(false));
+        reads.context()
+                .at(
+                        deadline,
+                        () -> Futures.then(
+                                context.scheduler(),
+                                Futures.until(
+                                        reads.context(),
+                                        Duration.ofSeconds(1),
+                                        () -> completedFuture(!hasTime.getAsBoolean())),
+                                _ -> inTime.complete(false)));
         var all = Fanout.each(
                 keys,
                 PAGES_AT_ONCE,
