@@ -15,4 +15,4 @@ That left one case. If the catalog went back to the moment in which the deletion
 
 **What is left.** The catalog forgets a deleted id after 10,000 versions, or once another app of that name is made in its slot. The case then needs an import of that id, and a store that goes back past both.
 
-**Test.** `TornCopyTest.anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState` and `theIdOfADeletedAppIsRefusedWhateverTheOperatorPermits`.
+**Test.** `TornCopyTest.anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState` and `AppIdsTest.aDeletedAppsIdNeverReturns`.

@@ -87,13 +87,14 @@ class AppIdsTest {
     }
 
     @Test
-    void aDeletedAppsIdReturnsOnlyOnTheOperatorsWord() {
+    void aDeletedAppsIdNeverReturns() {
         world.await(cluster.changes.deleteApp("shop"));
 
         assertThatThrownBy(() -> imports(alices)).hasMessageContaining("was deleted");
 
-        world.await(cluster.changes.add(List.of(alices), ADOPT, Progress.NONE));
-        assertThat(cluster.serving("alice.test").app().id()).isEqualTo(alices.id());
+        assertThatThrownBy(() ->
+                        world.await(cluster.changes.add(List.of(alices), new Permits(true, true, true), Progress.NONE)))
+                .hasMessageContaining("never used again");
     }
 
     private void giveTheShopToBob() {

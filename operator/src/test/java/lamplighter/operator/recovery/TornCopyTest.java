@@ -87,16 +87,6 @@ class TornCopyTest {
     }
 
     @Test
-    void theIdOfADeletedAppIsRefusedWhateverTheOperatorPermits() {
-        var export =
-                List.of(new Assignment(SHOP, SHOP, cluster.routed(SHOP).app().id()));
-        deleteShop();
-
-        assertThatThrownBy(() -> world.await(cluster.changes.add(export, new Permits(true, true, true), Progress.NONE)))
-                .hasMessageContaining("never used again");
-    }
-
-    @Test
     void anAppThatIsNewerThanAnOldDiskComesBackEmptyOnlyOnTheOperatorsWord() {
         Runnable oldDisk = world.backUp();
         cluster.add("later.example", null);
