@@ -31,6 +31,11 @@
       <artifactId>lamplighter-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-volume</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Only for reading scenario files. -->
     <dependency>
       <groupId>lamplighter</groupId>

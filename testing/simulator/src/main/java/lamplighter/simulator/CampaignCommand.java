@@ -32,7 +32,9 @@ final class CampaignCommand implements Callable<Integer> {
     @Parameters(index = "1", paramLabel = "LAST", description = "The last seed.")
     private long last;
 
-    @Option(names = "--size", description = "small (3 to 30 boxes, the default) or reference (600).")
+    @Option(
+            names = "--size",
+            description = "small (3 to 30 boxes, the default), reference (600), or volume (one volume, and no fleet).")
     private Trial.Size size = Trial.Size.SMALL;
 
     @Option(names = "--threads", paramLabel = "N", description = "Seeds at once (default: one for each core).")
@@ -62,9 +64,12 @@ final class CampaignCommand implements Callable<Integer> {
             showProgress(campaign);
         });
         if (showCounters) {
-            Campaign.COUNTED.forEach(kind -> out.printf(
-                    "%,15d  %s.%s%n",
-                    campaign.counters().of(kind), kind.getDeclaringClass().getSimpleName(), kind));
+            campaign.counted()
+                    .forEach(kind -> out.printf(
+                            "%,15d  %s.%s%n",
+                            campaign.counters().of(kind),
+                            kind.getDeclaringClass().getSimpleName(),
+                            kind));
         }
         campaign.failures().stream()
                 .collect(groupingBy(verdict -> verdict.complaint().split(":", 2)[0], TreeMap::new, counting()))

@@ -76,6 +76,7 @@ final class PlantedCommand implements Callable<Integer> {
                         "campaign",
                         "1",
                         Integer.toString(seeds),
+                        "--size=" + bug.size(),
                         "--max-failures=" + seeds)
                 .redirectErrorStream(true)
                 .start();

@@ -20,7 +20,7 @@ final class ReplayCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SEED")
     private long seed;
 
-    @Option(names = "--size", description = "As in the campaign: small (the default) or reference.")
+    @Option(names = "--size", description = "As in the campaign: small (the default), reference or volume.")
     private Trial.Size size = Trial.Size.SMALL;
 
     @Override

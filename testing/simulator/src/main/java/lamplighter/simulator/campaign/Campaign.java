@@ -28,11 +28,17 @@ import lamplighter.simulator.kernel.Counters;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.StoreQuirk;
+import lamplighter.simulator.volume.Outcome;
+import lamplighter.simulator.volume.VolumeFault;
 
 /** A range of seeds, run side by side, with the sum of what they reached. */
 public final class Campaign {
-    /** Everything that is counted, faults first. */
-    public static final List<Enum<?>> COUNTED = Stream.<Enum<?>[]>of(
+    private static final List<Enum<?>> COUNTED_OF_A_VOLUME = Stream.<Enum<?>[]>of(
+                    VolumeFault.values(), RequestFault.values(), Outcome.values())
+            .flatMap(Stream::of)
+            .toList();
+
+    private static final List<Enum<?>> COUNTED = Stream.<Enum<?>[]>of(
                     BoxFault.values(),
                     EdgeFault.values(),
                     StoreFault.values(),
@@ -105,8 +111,13 @@ public final class Campaign {
         return counters;
     }
 
+    /** Everything that is counted, faults first. */
+    public List<Enum<?>> counted() {
+        return size == Trial.Size.VOLUME ? COUNTED_OF_A_VOLUME : COUNTED;
+    }
+
     public List<Enum<?>> neverReached() {
-        return COUNTED.stream().filter(kind -> counters.of(kind) == 0).toList();
+        return counted().stream().filter(kind -> counters.of(kind) == 0).toList();
     }
 
     /** What went wrong, and how to see it again. */

@@ -39,6 +39,11 @@ public record PlantedBug(String name, String file, String checker, String origin
         return bugs;
     }
 
+    /** The kind of seed that runs its module. */
+    public Trial.Size size() {
+        return file.startsWith("volume/") ? Trial.Size.VOLUME : Trial.Size.SMALL;
+    }
+
     /** Leaves the broken classes in that folder. */
     public void compile(Path checkout, Path classes) throws IOException {
         Path source = Files.writeString(classes.resolve(Path.of(file).getFileName()), plantedIn(checkout));

@@ -45,6 +45,7 @@ import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.VirtualStore;
+import lamplighter.simulator.volume.VolumeTrial;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,9 @@ public final class Trial {
         /** 3 to 30 boxes, and mostly up to 120 hostnames. */
         SMALL,
         /** 600 boxes and 40,000 hostnames. */
-        REFERENCE
+        REFERENCE,
+        /** No fleet, but one volume and those who work on it. */
+        VOLUME
     }
 
     /** @param failure null if every promise was kept */
@@ -99,7 +102,11 @@ public final class Trial {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            new Trial(world, size).run((seed + 2) % MOVES_ONE_IN == 0);
+            if (size == Size.VOLUME) {
+                new VolumeTrial(world).run();
+            } else {
+                new Trial(world, size).run((seed + 2) % MOVES_ONE_IN == 0);
+            }
         } catch (RuntimeException | Violation | StackOverflowError e) {
             failure = e;
         }

@@ -4,7 +4,7 @@ package lamplighter.simulator.check;
 public final class Violation extends Error {
     private final String complaint;
 
-    Violation(Class<?> checker, String detail) {
+    public Violation(Class<?> checker, String detail) {
         this.complaint = checker.getSimpleName() + ": " + detail;
     }
 
