@@ -20,6 +20,10 @@ public record VolumeId(String value) {
         return prefix() + "head";
     }
 
+    public static boolean isHeadKey(String key) {
+        return key.endsWith("/head");
+    }
+
     public String key(ObjectId object) {
         return prefix() + object;
     }

@@ -1,0 +1,121 @@
+package lamplighter.keeper.bucket;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Events;
+import lamplighter.protocol.kernel.bucket.Bucket;
+import lamplighter.protocol.kernel.bucket.DeleteResult;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.PutResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.s3.HttpBucket;
+import lamplighter.s3.StoreConfig;
+import lamplighter.volume.VolumeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client for all of a box's volumes. Heads have a thread and connections of their own, and are sent at once: a save never waits
+ * behind a transfer, and leaves right after its look at the lease. Everything else takes turns in a {@link TransferQueue}.
+ */
+public final class BucketClient implements AutoCloseable {
+    /** At 30 ms for each, objects of 1 MiB could then fill a link of 8 Gbit/s. */
+    private static final int TRANSFERS_AT_ONCE = 32;
+
+    private record Lane(EventLoop loop, Bucket bucket) {
+        Lane(EventLoop loop, StoreConfig config) {
+            this(loop, new HttpBucket(config, "lamplighter/keeper", Clock.systemUTC(), loop, loop));
+        }
+    }
+
+    private final EventLoopGroup threads =
+            new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("bucket", true), NioIoHandler.newFactory());
+    private final SecureRandom random = new SecureRandom();
+    private final TransferQueue queue = new TransferQueue(TRANSFERS_AT_ONCE);
+    private final Lane heads;
+    private final Lane transfers;
+
+    public BucketClient(StoreConfig config) {
+        heads = new Lane(threads.next(), config);
+        transfers = new Lane(threads.next(), config);
+    }
+
+    /** For one volume, which gets a fair share of the transfers. Its replies come on that scheduler. */
+    public Context context(Scheduler scheduler, Events events) {
+        return new Context(scheduler, new Share(scheduler), random, events);
+    }
+
+    /** Calls that are under way get no answer. */
+    @Override
+    public void close() {
+        var _ = threads.shutdownGracefully(0, 1, SECONDS);
+    }
+
+    private final class Share implements Bucket {
+        private final Executor replies;
+
+        Share(Executor replies) {
+            this.replies = replies;
+        }
+
+        @Override
+        public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+            call("get", key, (bucket, done) -> bucket.get(key, known, done), reply, reply::accept);
+        }
+
+        @Override
+        public void put(Write write, Consumer<PutResult> reply) {
+            call("put", write.key(), (bucket, done) -> bucket.put(write, done), reply, reply::accept);
+        }
+
+        @Override
+        public void list(String prefix, @Nullable String from, Consumer<ListResult> reply) {
+            call("list " + from, prefix, (bucket, done) -> bucket.list(prefix, from, done), reply, reply::accept);
+        }
+
+        @Override
+        public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+            call("delete", key, (bucket, done) -> bucket.delete(key, version, done), reply, reply::accept);
+        }
+
+        private <R> void call(
+                String verb,
+                String key,
+                BiConsumer<Bucket, Consumer<R>> send,
+                Consumer<R> reply,
+                Consumer<Failure> unsent) {
+            Consumer<R> answer = result -> replies.execute(() -> reply.accept(result));
+            try {
+                if (VolumeId.isHeadKey(key)) {
+                    heads.loop().execute(() -> send.accept(heads.bucket(), answer));
+                } else {
+                    transfers
+                            .loop()
+                            .execute(() -> queue.<R>add(
+                                    this,
+                                    verb + " " + key,
+                                    done -> send.accept(transfers.bucket(), done),
+                                    answer,
+                                    why -> replies.execute(() -> unsent.accept(why))));
+                }
+            } catch (RejectedExecutionException _) {
+                // The client is closed.
+            }
+        }
+    }
+}
