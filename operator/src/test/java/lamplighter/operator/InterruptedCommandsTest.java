@@ -17,7 +17,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.operator.apps.AppMove;
 import lamplighter.operator.apps.AppRestart;
-import lamplighter.operator.fleet.BoxIncarnation;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.fleet.Confirmation;
 import lamplighter.operator.fleet.Draining;

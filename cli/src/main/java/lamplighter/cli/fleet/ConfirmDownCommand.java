@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.operations.FleetJson;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.operator.fleet.Confirmation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

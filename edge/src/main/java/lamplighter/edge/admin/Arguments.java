@@ -23,7 +23,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.node.Parsing;
 import lamplighter.node.admin.Exchange;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.state.catalog.AppName;

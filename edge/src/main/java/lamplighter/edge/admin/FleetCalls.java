@@ -10,7 +10,7 @@ import lamplighter.node.operations.AppJson;
 import lamplighter.node.operations.ClusterJson;
 import lamplighter.node.operations.FleetJson;
 import lamplighter.node.operations.SettingsEdit;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.fleet.Confirmation;
 import lamplighter.operator.fleet.DrainTarget;

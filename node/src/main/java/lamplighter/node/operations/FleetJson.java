@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.operator.fleet.DrainTarget;
 import lamplighter.operator.status.BoxReport;
 import lamplighter.operator.status.Status;

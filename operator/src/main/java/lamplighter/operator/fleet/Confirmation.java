@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import lamplighter.operator.Beats;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.Constraint;

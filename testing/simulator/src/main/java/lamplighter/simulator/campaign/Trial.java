@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.binding.Suspicion;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import lamplighter.operator.fleet.BoxIncarnation;
+import lamplighter.operator.BoxIncarnation;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.BoxMachine;

@@ -1,4 +1,4 @@
-package lamplighter.operator.fleet;
+package lamplighter.operator;
 
 import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.state.cluster.Profile;
