@@ -15,5 +15,12 @@
       <artifactId>lamplighter-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

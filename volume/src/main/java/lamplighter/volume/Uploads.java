@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** An owner's puts and deletes of objects. It holds each object in memory until the bucket is known to have it. */
 final class Uploads {
     private static final int AT_ONCE = 8;
+    private static final int MOST_UNSENT = 256;
+    private static final int MOST_UNSENT_BYTES = 16 << 20;
 
     private final Context context;
     private final VolumeId volume;
@@ -26,6 +28,7 @@ final class Uploads {
     private final NavigableMap<ObjectId, StoredObject> unsent = new TreeMap<>();
     private final Map<ObjectId, Runnable> background = new HashMap<>();
     private final Set<ObjectId> sending = new HashSet<>();
+    private final Set<ObjectId> toDelete = new HashSet<>();
     private final Turns puts = new Turns(AT_ONCE);
     private final Turns deletes = new Turns(Collector.DELETES_AT_ONCE);
     private long unsentBytes;
@@ -48,9 +51,13 @@ final class Uploads {
     /** Only for an object that an acknowledged head has dropped. */
     void delete(ObjectId id) {
         forget(id);
+        toDelete.add(id);
         // A delete that overtook the put would leave the object behind.
         if (!sending.contains(id)) {
-            deletes.take(done -> RetriedReads.delete(context, volume.key(id), done));
+            deletes.take(done -> RetriedReads.delete(context, volume.key(id), () -> {
+                toDelete.remove(id);
+                done.run();
+            }));
         }
     }
 
@@ -69,8 +76,12 @@ final class Uploads {
         return needed;
     }
 
-    long unsentBytes() {
-        return unsentBytes;
+    boolean owesDeletes() {
+        return !toDelete.isEmpty();
+    }
+
+    boolean hasRoom() {
+        return unsent.size() < MOST_UNSENT && unsentBytes < MOST_UNSENT_BYTES;
     }
 
     private void send(ObjectId id, Runnable done) {

@@ -35,8 +35,6 @@ public final class Volume implements Version {
     /** A save waits for uploads until no more than this is left for the head to carry. */
     static final int MOST_CARRIED_BYTES = 1 << 20;
 
-    private static final int MOST_UNSENT_BYTES = 16 << 20;
-
     /** Late enough to stay out of a failover, and to find the last owner's late puts. */
     private static final Duration COLLECT_AFTER = Duration.ofMinutes(1);
 
@@ -47,6 +45,7 @@ public final class Volume implements Version {
 
     private record Save(Head head, long changes, List<StoredObject> unsent, Set<ObjectId> garbage) {}
 
+    private final VolumeStore store;
     private final VolumeId id;
     private final Scope scope;
     private final Context context;
@@ -68,6 +67,7 @@ public final class Volume implements Version {
     private @Nullable Save awaitingUploads;
     private int restores;
     private boolean collectionPlanned;
+    private int collections;
     private @Nullable Contents contents;
     private Consumer<Ending> ended = _ -> {};
     private @Nullable Ending ending;
@@ -78,6 +78,7 @@ public final class Volume implements Version {
             ConditionalWrite.Landed landed,
             Collection<ObjectId> inBase,
             BooleanSupplier leaseRunning) {
+        this.store = store;
         id = store.id();
         scope = new Scope(store.context());
         context = scope.context();
@@ -88,7 +89,7 @@ public final class Volume implements Version {
         storeTimeAt = context.now();
         uploads = new Uploads(context, id, this::uploaded, this::end);
         downloads = new Downloads(context, id, this::excuse);
-        draft = new Draft(acknowledged, inBase, uploads::put);
+        draft = new Draft(acknowledged, inBase, this::upload);
         opened.carried().forEach(uploads::put);
         if (opened.opening() > 1) {
             planCollection();
@@ -145,7 +146,7 @@ public final class Volume implements Version {
 
     /** False while too much waits in memory to be uploaded. Writers should then wait. */
     public boolean hasRoom() {
-        return uploads.unsentBytes() < MOST_UNSENT_BYTES;
+        return uploads.hasRoom();
     }
 
     /** Runs the task once there is room, or the volume has ended. */
@@ -264,6 +265,19 @@ public final class Volume implements Version {
         end(new Ending.Closed("volume " + id + " was closed"));
     }
 
+    /**
+     * Closes at once, and then deletes whatever was still to be deleted. Otherwise an app that is never awake for long would leave
+     * garbage at each sleep. The next owner need not wait for this.
+     */
+    public void closeAndTidy(Runnable tidied) {
+        close();
+        if (collectionPlanned || collections > 0 || uploads.owesDeletes()) {
+            store.collect(_ -> tidied.run());
+        } else {
+            tidied.run();
+        }
+    }
+
     private @Nullable String restore(Snapshot wanted, Inventory inventory, String undo) {
         if (draft.snapshot(undo) != null) {
             return null;
@@ -315,6 +329,12 @@ public final class Volume implements Version {
         sendIfReady();
     }
 
+    private void upload(StoredObject object) {
+        if (ending == null) {
+            uploads.put(object);
+        }
+    }
+
     private void uploaded() {
         sendIfReady();
         offerRoom();
@@ -322,7 +342,7 @@ public final class Volume implements Version {
 
     private void sendIfReady() {
         Save save = awaitingUploads;
-        if (save == null) {
+        if (save == null || ending != null) {
             return;
         }
         save.unsent().removeIf(object -> uploads.unsent(object.id()) == null);
@@ -391,7 +411,9 @@ public final class Volume implements Version {
             collectionPlanned = true;
             context.after(context.jitter(COLLECT_AFTER), () -> {
                 collectionPlanned = false;
+                collections++;
                 new VolumeStore(context, id).collect(finished -> {
+                    collections--;
                     if (!finished) {
                         planCollection();
                     }

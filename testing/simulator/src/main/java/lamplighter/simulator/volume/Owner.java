@@ -100,7 +100,12 @@ final class Owner extends Actor implements Contents {
         process.execute(() -> {
             if (volume != null) {
                 site.record(volume.mark());
-                volume.close();
+                if (random.nextBoolean()) {
+                    volume.close();
+                } else {
+                    Consumer<Boolean> tidied = hearing("closing", _ -> {});
+                    volume.closeAndTidy(() -> tidied.accept(true));
+                }
             }
         });
     }
@@ -154,6 +159,9 @@ final class Owner extends Actor implements Contents {
             if (!(result instanceof Ending)) {
                 site.count(result instanceof SaveResult.Saved ? Outcome.RESTORED : Outcome.RESTORE_REFUSED);
                 begin();
+                if (random.nextBoolean()) {
+                    dropSnapshot(restore.snapshot());
+                }
             }
         }));
         if (random.chance(0.3)) {

@@ -18,6 +18,8 @@ public enum VolumeFault {
     LATE_WRITES,
     /** A collector, which may pause at any call. */
     COLLECTION,
+    /** A collector pauses before it reads a snapshot, which is then restored and dropped. */
+    COLLECTION_ACROSS_A_RESTORE,
     BACKUP,
     OUTAGE,
     THROTTLING,

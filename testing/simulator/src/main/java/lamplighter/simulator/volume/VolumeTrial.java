@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
+import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.RequestFault;
 import lamplighter.simulator.store.StoreQuirk;
@@ -26,6 +27,9 @@ public final class VolumeTrial {
     /** An early look, a pause, a fault of the bucket and a late write may follow one another. */
     private static final Duration CALM = ofMinutes(12);
 
+    /** How the key of every object but the head begins. */
+    private static final String OBJECTS = Site.VOLUME.prefix() + "0";
+
     private final World world;
     private final SeededRandom random;
     private final Site site;
@@ -38,7 +42,7 @@ public final class VolumeTrial {
         site = new Site(world, Set.copyOf(random.someOf(List.of(StoreQuirk.values()), random.between(0, 3))));
         boolean large = random.chance(0.1);
         workload = new Workload(
-                random.oneOf(large ? List.of(3, 40) : List.of(1, 3, 10, 40, 300)),
+                random.oneOf(large ? List.of(3, 100) : List.of(1, 3, 10, 40, 300)),
                 random.oneOf(large ? List.of(4.0) : List.of(0.3, 1.0, 4.0)),
                 large ? 0.5 : 0,
                 (long) (FAULTY_SECONDS * Timeline.SECOND));
@@ -118,8 +122,8 @@ public final class VolumeTrial {
             case LAPSE -> owner.lapse(someTime());
             case CUT -> victim.uplink.cut(someTime());
             case LATE_WRITES -> {
-                String point = random.oneOf(List.of(
-                        "put ", "put " + Site.VOLUME.headKey(), "put " + Site.VOLUME.prefix() + "0", "delete "));
+                String point =
+                        random.oneOf(List.of("put ", "put " + Site.VOLUME.headKey(), "put " + OBJECTS, "delete "));
                 if (random.nextBoolean()) {
                     victim.uplink.delayRequests(point, someTime(), random.seconds(0.1, 20));
                 } else {
@@ -127,6 +131,13 @@ public final class VolumeTrial {
                 }
             }
             case COLLECTION -> perhapsPause(new Bystander(site, "collector").collect());
+            case COLLECTION_ACROSS_A_RESTORE -> {
+                VirtualProcess collector = new Bystander(site, "collector").collect().process;
+                collector.trap(
+                        point -> point.startsWith("get " + OBJECTS) && world.now() < workload.until(),
+                        () -> collector.pause(random.seconds(60, LONGEST_FAULT_SECONDS)));
+                takeOver(++site.generation, true);
+            }
             case BACKUP -> perhapsPause(new Bystander(site, "backup").backUp());
             case OUTAGE -> site.store.goAway(random.seconds(0.5, 30), random.nextBoolean());
             case THROTTLING -> site.store.throttle(random.between(2, 30), random.seconds(1, 60));

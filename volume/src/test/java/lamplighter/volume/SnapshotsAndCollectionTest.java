@@ -1,0 +1,155 @@
+package lamplighter.volume;
+
+import static java.time.Duration.ofMinutes;
+import static lamplighter.volume.Yard.ID;
+import static lamplighter.volume.Yard.rootOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lamplighter.protocol.HeldCalls;
+import org.junit.jupiter.api.Test;
+
+class SnapshotsAndCollectionTest {
+    private final Yard yard = new Yard();
+    private final Yard.Owner owner = yard.owner(1);
+
+    @Test
+    void whatASaveDropsIsDeletedWithNoListing() {
+        ObjectId old = owner.add(10);
+        owner.save("one");
+        View before = yard.view();
+        yard.settle();
+        View afterItLanded = viewAfter("two");
+        owner.volume.drop(old);
+        yard.takeCalls();
+
+        owner.save("three");
+        yard.settle();
+
+        assertThat(yard.takeCalls()).containsExactly("put head", "delete object");
+        assertThat(yard.storedObjects()).isEmpty();
+        assertThat(yard.fetch(before, old)).as("carried").isInstanceOf(FetchResult.Fetched.class);
+        assertThat(yard.fetch(afterItLanded, old)).isEqualTo(new FetchResult.Outdated());
+    }
+
+    @Test
+    void aSnapshotCanBeReadThroughCollectionUntilItIsDropped() {
+        ObjectId old = keptOnlyBy("kept");
+        View kept =
+                ((ReadResult.Found) yard.<ReadResult>await(reply -> yard.view().snapshot("kept", reply))).view();
+        assertThat(yard.<Boolean>await(yard.store()::collect)).isTrue();
+        assertThat(rootOf(kept)).isEqualTo("old");
+        assertThat(yard.fetch(kept, old)).isInstanceOf(FetchResult.Fetched.class);
+
+        owner.volume.dropSnapshot("kept", _ -> {});
+        yard.world.runFor(ofMinutes(2));
+
+        assertThat(yard.storedObjects()).isEmpty();
+        assertThat(yard.fetch(kept, old)).isEqualTo(new FetchResult.Outdated());
+    }
+
+    @Test
+    void aRestoreCanBeUndoneAndIsNotDoneTwice() {
+        ObjectId old = keptOnlyBy("kept");
+        Volume volume = yard.open(yard.world.context("box"), 1);
+
+        assertThat(restore(volume, "kept", "undo")).isInstanceOf(SaveResult.Saved.class);
+        assertThat(rootOf(volume)).isEqualTo("old");
+        assertThat(volume.objects()).containsExactly(old);
+
+        restore(volume, "undo", "redo");
+        assertThat(restore(volume, "kept", "undo")).isInstanceOf(SaveResult.Saved.class);
+        assertThat(rootOf(yard.view())).isEqualTo("new");
+        assertThat(restore(volume, "unknown", "other"))
+                .isEqualTo(new SaveResult.Refused("there is no snapshot unknown"));
+        assertThat(volume.snapshots()).extracting(Snapshot::id).containsExactly("kept", "undo", "redo");
+    }
+
+    @Test
+    void aVolumeThatHasLostAnObjectCanBeRestoredToASnapshot() {
+        keptOnlyBy("kept");
+        ObjectId lost = owner.add(10);
+        yard.settle();
+        owner.save("damaged");
+        yard.world.erase(ID.key(lost));
+
+        assertThat(restore(yard.open(yard.world.context("box"), 2), "kept", "undo"))
+                .isInstanceOf(SaveResult.Saved.class);
+
+        assertThat(rootOf(yard.view())).isEqualTo("old");
+    }
+
+    @Test
+    void aCollectorThatSleptThroughARestoreDeletesNothing() {
+        ObjectId old = keptOnlyBy("kept");
+        var path = new HeldCalls(yard.world.context("collector"));
+        path.hold("get " + ID.key(owner.volume.snapshots().getFirst().object()));
+        CompletableFuture<Boolean> collection = Yard.start(new VolumeStore(path.context(), ID)::collect);
+        yard.world.runUntil(path::holdsAny);
+        Volume volume = yard.open(yard.world.context("box"), 2);
+        restore(volume, "kept", "undo");
+        volume.dropSnapshot("kept", _ -> {});
+        yard.world.runFor(ofMinutes(2));
+
+        path.release();
+
+        assertThat(yard.world.await(collection)).isFalse();
+        assertThat(yard.storedObjects()).contains(old);
+    }
+
+    @Test
+    void anOwnerThatClosesRightAfterCleaningLeavesNoGarbage() {
+        var objects = IntStream.range(0, 50).mapToObj(_ -> owner.add(10)).toList();
+        owner.save("one");
+        yard.settle();
+        objects.forEach(owner.volume::drop);
+        owner.save("cleaned");
+
+        yard.<Boolean>await(reply -> owner.volume.closeAndTidy(() -> reply.accept(true)));
+
+        assertThat(yard.storedObjects()).isEmpty();
+    }
+
+    @Test
+    void aDeletionEndsTheOwnerAndASecondOneTakesItsLatePut() {
+        keptOnlyBy("kept");
+        yard.world.store("volumes/shop-2/head", new byte[1]);
+        delete();
+        owner.add(10);
+
+        assertThat(owner.save("late")).isEqualTo(new Ending.StateLost("volumes/shop/head is missing"));
+        assertThat(yard.storedObjects()).hasSize(1);
+        delete();
+        assertThat(yard.world.keys("")).containsExactly("volumes/shop-2/head");
+    }
+
+    @Test
+    void aSnapshotsIdIsChecked() {
+        assertThat(owner.snapshot("../é")).isInstanceOf(SaveResult.Refused.class);
+        assertThat(yard.view().snapshots()).isEmpty();
+    }
+
+    private ObjectId keptOnlyBy(String snapshot) {
+        ObjectId old = owner.add(10);
+        owner.save("old");
+        owner.snapshot(snapshot);
+        yard.settle();
+        owner.volume.drop(old);
+        owner.save("new");
+        return old;
+    }
+
+    private View viewAfter(String text) {
+        owner.save(text);
+        return yard.view();
+    }
+
+    private SaveResult restore(Volume volume, String snapshot, String undo) {
+        return yard.await(reply -> volume.restore(snapshot, undo, reply));
+    }
+
+    private void delete() {
+        yard.<Boolean>await(reply -> yard.store().delete(() -> reply.accept(true)));
+    }
+}
