@@ -18,7 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server in a container, at work and at its end. The first word of an app's name says how its script starts it. */
+/** A server in a container, at work and at its end. The first word of an app's name says how its script starts it.
+ *
+ * <p>The image names SIGQUIT as its stop signal, which only the quitting apps handle. The others must still get SIGTERM.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ContainerLifeIT {
     private static final String START = """
@@ -27,6 +30,8 @@ class ContainerLifeIT {
               script*) node /life/server.cjs; sleep 0.2; exit 1 ;;
               session*) setsid node /life/server.cjs & wait ;;
               piped*) node /life/server.cjs | cat ;;
+              quitting*) exec node /life/server.cjs SIGQUIT ;;
+              wrapped-quitting*) node /life/server.cjs SIGQUIT; exit 1 ;;
               signalled*)
                 (node /life/server.cjs & echo $! >/tmp/pid)
                 trap 'sleep 0.2; kill $(cat /tmp/pid); exit' TERM
@@ -43,7 +48,7 @@ class ContainerLifeIT {
             const headers = { Authorization: `Bearer ${token}` };
             const save = () => fetch(url, { method: "PUT", headers, body: "saved" }).then(() => process.exit());
             const log = () => require("fs").writeSync(1, "saving\\n");
-            process.once("SIGTERM", () => setTimeout(() => log() && save(), 500));
+            process.once(process.argv[2] ?? "SIGTERM", () => setTimeout(() => log() && save(), 500));
             /** @type {(then: () => unknown) => (reply: import("http").ServerResponse) => void} */
             const unframed = (then) => ({ socket }) => {
               socket.write("HTTP/1.1 200 OK\\r\\nConnection: close\\r\\n\\r\\nhalf");
@@ -93,6 +98,7 @@ class ContainerLifeIT {
                 chmod -R a+rX life
                 skopeo copy -q "oci:$2:express" oci:layout:life
                 umoci insert --image layout:life life /life
+                umoci config --image layout:life --config.stopsignal SIGQUIT
                 """, dir, TestImages.layout());
         machine = new Machine(dir);
         cluster = Cluster.startUnder(machine.wrapper(), dir);
@@ -113,7 +119,7 @@ class ContainerLifeIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"direct", "script", "session", "piped", "signalled"})
+    @ValueSource(strings = {"direct", "script", "session", "piped", "signalled", "quitting", "wrapped-quitting"})
     void itHasTimeForALastCommitAndEndsWhenThatIsDone(String app) {
         wake(app);
 

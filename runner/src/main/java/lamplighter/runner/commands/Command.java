@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.runner.linux.StopSignal;
 import lamplighter.runner.process.AppLimits;
 import lamplighter.runner.process.AppOutput;
 import lamplighter.runner.process.LateEnvironment;
@@ -46,7 +47,7 @@ public record Command(String program, @Nullable AppUser user) implements RunKind
         asItsUser(live, asUser -> {
             live.limitIfPossible();
             execute(live, asUser, live.run().allVariables(), true);
-            live.started("127.0.0.1:" + live.run().port(), live::terminate);
+            live.started("127.0.0.1:" + live.run().port(), () -> live.terminate(StopSignal.TERM));
             live.endWhenOutOfMemory();
             live.watchForDaemons();
         });

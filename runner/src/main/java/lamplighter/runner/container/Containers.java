@@ -147,7 +147,7 @@ final class Containers implements RunKind {
             live.whenReached(sandbox::run);
             live.started(address, () -> {
                 sandbox.holdInit();
-                live.terminate();
+                live.terminate(image.stopSignal());
             });
             live.endWhenOutOfMemory();
         });

@@ -12,7 +12,9 @@ import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.runner.linux.ProcessStat;
+import lamplighter.runner.linux.StopSignal;
 import lamplighter.runner.run.DiskWork;
 import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
@@ -67,6 +69,7 @@ final class GuardedRun implements LiveRun {
     private boolean mayHaveDaemons;
     private Runnable whenReached = () -> {};
     private Duration stopTimeout = Duration.ZERO;
+    private Duration stopEndsBy = Duration.ZERO;
     private Supplier<Duration> stopClock = () -> Duration.ZERO;
     private Timer nextLook = Timer.NONE;
     private Timer deadline = Timer.NONE;
@@ -268,6 +271,7 @@ final class GuardedRun implements LiveRun {
             ending = Ending.other("stopped");
             stopTimeout = timeout;
             stopClock = clock;
+            stopEndsBy = clock.get().plus(StopTimeout.longestStop(timeout));
             giveTimeToStop();
             askToStop.run();
             if (phase == Phase.ASKED) {
@@ -278,16 +282,19 @@ final class GuardedRun implements LiveRun {
 
     private void giveTimeToStop() {
         deadline.cancel();
-        killAt(stopClock.get().plus(stopTimeout), stopClock, "killed, as it did not exit when asked");
+        killAt(
+                Spans.min(stopClock.get().plus(stopTimeout), stopEndsBy),
+                stopClock,
+                "killed, as it did not exit when asked");
     }
 
     @Override
-    public void terminate() {
+    public void terminate(StopSignal signal) {
         List<Integer> spared = carriers.get();
         List<ProcessHandle> processes = requireNonNull(enclosure).handles().stream()
                 .filter(process -> !spared.contains((int) process.pid()))
                 .toList();
-        termination = new Termination(processes, stopTimeout, stopClock.get());
+        termination = new Termination(processes, signal, stopTimeout);
         whenGone(termination::releasePipes);
         follow(termination);
     }
@@ -306,7 +313,7 @@ final class GuardedRun implements LiveRun {
         deadline = thread.after(left, () -> {
             if (clock.get().compareTo(due) < 0) {
                 deadline = thread.after(LONGEST_PAUSE, () -> killAt(due, clock, why));
-            } else if (termination != null && termination.freeReaders()) {
+            } else if (termination != null && due.compareTo(stopEndsBy) < 0 && termination.extend()) {
                 giveTimeToStop();
             } else {
                 ended(Ending.other(why));

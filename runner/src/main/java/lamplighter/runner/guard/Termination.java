@@ -6,26 +6,31 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.HeldPipe;
 import lamplighter.runner.linux.Manners;
 import lamplighter.runner.linux.ProcessStat;
+import lamplighter.runner.linux.StopSignal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each process of a run one SIGTERM. Many handlers take a second for an order to exit at once, a parent such as npm or tini
- * passes its own on, and Linux does not show whether it has. So a process is signalled at once, unless:
+ * Gives each process of a run one signal to stop, so that whatever saves under Docker saves here. Many handlers take a second signal
+ * for an order to exit at once, a parent such as npm or tini passes its own on, and Linux does not show whether it has.
+ *
+ * <p><b>Until the timeout, nothing is sent beneath a process that heeds the signal.</b> Docker signals only the first process, and
+ * leaves the rest to it. Where Docker would kill, as when that process exits or the timeout is over, the others are asked instead.
+ * A script with a trap may pass the signal on and not wait, so what it leaves behind has the whole timeout too.
+ *
+ * <p>Apart from that, a process is signalled at once, unless:
  *
  * <ul>
- *   <li>It heeds the signal. It is then left to its ancestors, up to the nearest with a handler, until they have exited or have had
- *       their time. If its handler goes meanwhile it has had its signal, and its ancestors get none to pass on.
- *       A shell puts its trap off until its foreground job has exited, so its time for its other children begins only then.
- *   <li>It is a daemon that heeds the signal. The same holds, but a script cannot wait for its daemon, so its exit ends no wait.
- *   <li>It is a daemon or background job with no child, and would simply die. An app or script that still waits may need it.
+ *   <li>It heeds the signal, and an ancestor that was signalled only in overtime may pass it on. That one has a third of the timeout.
+ *       A shell puts its trap off until its foreground job has exited, so its third begins only then.
+ *   <li>Its handler has gone. It has had its signal then, and its ancestors get none to pass on.
+ *   <li>It is a daemon or background job with no child, and would simply die. The app may need it.
  *   <li>It reads another's output. That one would die of writing to a closed pipe, so it must exit first.
- *       A reader cannot always wait for its own descendant, so their pipe is also held open from here.
+ *       A reader that heeds the signal cannot wait for its own descendant, so their pipe is held open from here.
  * </ul>
  *
  * <p>Processes that start later get none, since the app may have started them in order to save.
@@ -38,24 +43,23 @@ final class Termination {
 
     private final Duration patience;
 
-    /** The longest wait and a whole timeout. */
-    private final Duration longestTurn;
-
-    private final Duration putOffUntil;
-
-    /** Since an app chooses how long its pipeline is. By then a writer has had its turn, even if that was put off. */
-    private Duration readersFreeAt;
-
     /** Parents first. */
     private final List<Member> members = new ArrayList<>();
 
     /** By name. */
     private final Map<String, HeldPipe> held = new HashMap<>();
 
+    private boolean isOvertime;
+
     private static final class Member {
         final ProcessHandle process;
         final int pid;
         final ProcessStat before;
+
+        /** The run's, unless this process would not take that. */
+        final StopSignal signal;
+
+        final boolean catches;
         final boolean heeds;
         final boolean hasTrap;
         final boolean isDaemon;
@@ -69,9 +73,6 @@ final class Termination {
         final @Nullable String standardInput;
         final List<String> outputs;
 
-        /** Its own and its descendants'. */
-        final Set<String> allOutputs = new HashSet<>();
-
         @Nullable
         Member parent;
 
@@ -79,21 +80,25 @@ final class Termination {
         @Nullable
         Member foreground;
 
-        /** Its standard input, if it is to wait for the writers. */
-        @Nullable
-        String input;
+        /** What it has open for reading, with the descriptors. Empty if it has no child. */
+        final Map<String, Integer> childrenMayFeed = new HashMap<>();
 
-        /** It reads a descendant's output and has no handler, so that descendant does not wait for it. */
+        /** It waits for the writers of these. */
+        final Set<String> inputs = new HashSet<>();
+
+        /** It reads a descendant's output and does not heed the signal, so that descendant does not wait for it. */
         boolean onlyReads;
 
         boolean wasPutOff;
         boolean hasChild;
-        boolean hasDaemon;
         boolean lives = true;
         boolean asked;
         boolean droppedItsHandler;
 
-        /** Since when neither it nor an ancestor has had a writer or a foreground job to wait for. */
+        /** It has had the whole timeout to pass the signal on. */
+        boolean hadItsTime;
+
+        /** Since when neither it nor an ancestor has had anything to wait for but a signal from above. */
         @Nullable
         Duration freeSince;
 
@@ -104,21 +109,35 @@ final class Termination {
         /** As of the last look, so that a signal which an ancestor sent as it exited has been handled. */
         boolean mayHearFromAbove;
 
-        Member(ProcessHandle process, ProcessStat before, @Nullable Member parent) {
+        Member(ProcessHandle process, ProcessStat before, @Nullable Member parent, StopSignal ofRun) {
             this.process = process;
             this.before = before;
             this.parent = parent;
             pid = (int) process.pid();
-            heeds = before.catchesTerm() || Manners.mayBeInit(pid);
-            hasTrap = before.catchesTerm() && Manners.isShell(pid);
+            boolean awaits = Manners.mayAwait(pid, ofRun);
+            signal = awaits || Manners.catches(pid, ofRun) ? ofRun : StopSignal.TERM;
+            catches = Manners.catches(pid, signal);
+            heeds = catches || awaits;
+            hasTrap = catches && Manners.isShell(pid);
             isDaemon = parent != null && before.parent() != parent.pid;
             isInBackground = parent != null && before.ignoresInt() && !parent.before.ignoresInt();
             rank = parent == null ? 1 : parent.rank + (heeds ? 1 : 0);
             standardInput = Manners.stream(pid, 0).orElse(null);
-            input = standardInput;
+            Stream.ofNullable(standardInput).forEach(inputs::add);
             outputs = Stream.concat(Manners.stream(pid, 1).stream(), Manners.stream(pid, 2).stream())
                     .toList();
             mayHearFromAbove = parent != null;
+        }
+
+        void noteChild() {
+            if (!hasChild) {
+                hasChild = true;
+                childrenMayFeed.putAll(Manners.inputs(pid));
+            }
+        }
+
+        boolean reads(String pipe) {
+            return pipe.equals(standardInput) || childrenMayFeed.containsKey(pipe);
         }
 
         boolean waits() {
@@ -128,30 +147,20 @@ final class Termination {
         @Nullable
         Member jobAhead() {
             Member job = parent != null && parent.hasTrap && parent.lives ? parent.foreground : null;
-            return job != null && job.pid != pid && job.heeds && !job.onlyReads && job.lives ? job : null;
+            return job != null && job.pid != pid && job.heeds && job.lives ? job : null;
         }
 
-        /** Whether its parent is an init that may signal it, and that it can wait for though that one only reads. */
-        boolean staysWithItsInit() {
-            return parent != null
-                    && parent.heeds
-                    && (Objects.equals(input, parent.input) || !allOutputs.contains(parent.input));
-        }
-
-        boolean mayPassItOn() {
-            return lives || hasDaemon || (!before.catchesTerm() && mayHearFromAbove);
+        boolean mayPassItOnTo(Member child) {
+            if (hadItsTime) {
+                return hasTrap && foreground != null && foreground.pid != child.pid; // Its trap may be yet to run.
+            }
+            return lives || hasTrap || (!catches && mayHearFromAbove);
         }
     }
 
-    /**
-     * @param processes oldest first. A daemon counts as a child of the last script before it that has a trap, or else of the first.
-     * @param timeout of which an ancestor has a third to pass the signal on
-     */
-    Termination(List<ProcessHandle> processes, Duration timeout, Duration now) {
+    /** @param processes oldest first. A daemon counts as a child of the last script before it that has a trap, or else of the first. */
+    Termination(List<ProcessHandle> processes, StopSignal signal, Duration timeout) {
         patience = timeout.dividedBy(3);
-        longestTurn = timeout.multipliedBy(2);
-        putOffUntil = now.plus(longestTurn);
-        readersFreeAt = putOffUntil;
         Map<Integer, Member> byId = new HashMap<>();
         Set<String> written = new HashSet<>();
         Member starter = null;
@@ -160,41 +169,44 @@ final class Termination {
             if (stat == null) {
                 continue;
             }
-            var member = new Member(process, stat, byId.getOrDefault(stat.parent(), starter));
+            var member = new Member(process, stat, byId.getOrDefault(stat.parent(), starter), signal);
             if (member.parent != null) {
-                member.parent.hasChild = true;
-                member.parent.hasDaemon |= member.parent.hasTrap && member.isDaemon && member.heeds;
-                if (!member.isDaemon && !written.contains(member.input)) {
+                member.parent.noteChild();
+                if (!member.isDaemon && !written.contains(member.standardInput)) {
                     member.parent.foreground = member.isInBackground ? null : member;
                 }
             }
-            for (Member above = member; above != null; above = above.parent) {
-                above.allOutputs.addAll(member.outputs);
-                if (member.outputs.contains(above.input)) {
-                    if (above.pid != member.pid && stat.catchesTerm()) {
-                        holdInputOf(above);
-                    }
-                    above.onlyReads = !above.before.catchesTerm() && above.pid != member.pid;
-                    if (!above.onlyReads) {
-                        above.input = null; // Each would wait for the other.
-                    }
-                }
+            member.inputs.removeAll(member.outputs);
+            for (Member above = member.parent; above != null; above = above.parent) {
+                notePipes(member, above);
             }
             written.addAll(member.outputs);
             starter = starter == null || member.hasTrap ? member : starter;
             byId.put(member.pid, member);
             members.add(member);
         }
-        for (Member one : members.reversed()) {
-            if (one.onlyReads && one.parent != null && one.parent.heeds && !one.parent.before.catchesTerm()) {
-                one.parent.onlyReads = true; // An init would pass its signal on to the reader.
-                one.parent.input = one.input;
+        for (Member one : members) {
+            while (one.parent != null && one.parent.onlyReads) {
+                one.parent = one.parent.parent;
             }
         }
-        for (Member one : members) {
-            boolean stays = one.staysWithItsInit();
-            while (!stays && one.parent != null && one.parent.onlyReads) {
-                one.parent = one.parent.parent;
+    }
+
+    private void notePipes(Member writer, Member ancestor) {
+        for (String pipe : writer.outputs) {
+            Integer descriptor = ancestor.childrenMayFeed.get(pipe);
+            if (descriptor != null && !ancestor.outputs.contains(pipe)) {
+                if (writer.heeds && held.size() < MOST_HELD) {
+                    held.computeIfAbsent(
+                            pipe,
+                            _ -> HeldPipe.inputOf(ancestor.pid, descriptor).orElse(null));
+                }
+                if (ancestor.heeds) {
+                    ancestor.inputs.remove(pipe); // Each would wait for the other.
+                } else {
+                    ancestor.inputs.add(pipe);
+                    ancestor.onlyReads = true;
+                }
             }
         }
     }
@@ -207,41 +219,49 @@ final class Termination {
     boolean look(Duration now) {
         Set<String> written = new HashSet<>();
         Set<Member> spared = new HashSet<>();
+        Set<Member> aboveAnApp = new HashSet<>();
         for (Member one : members.reversed()) {
             one.lives = one.lives && ProcessStat.livesOn(one.pid);
-            if (one.waits()
-                    && one.before.catchesTerm()
-                    && ProcessStat.of(one.pid).filter(ProcessStat::catchesTerm).isEmpty()) {
+            if (one.waits() && one.catches && !Manners.catches(one.pid, one.signal)) {
                 one.droppedItsHandler = true;
                 one.asked = true;
             }
             if (one.parent != null && (spared.contains(one) || (one.lives && one.droppedItsHandler))) {
                 spared.add(one.parent);
             }
+            if (one.parent != null && (aboveAnApp.contains(one) || (one.lives && one.heeds))) {
+                aboveAnApp.add(one.parent);
+            }
             if (one.lives) {
                 written.addAll(one.outputs);
             }
         }
         drainPipes();
-        if (now.compareTo(readersFreeAt) >= 0) {
-            written.clear();
-        }
-        boolean isLate = now.compareTo(putOffUntil) >= 0;
         Set<Member> putOff = new HashSet<>();
+        Set<Member> inCharge = new HashSet<>();
         boolean anAppWaits = false;
         for (Member one : members) {
+            boolean isFed = one.inputs.stream().anyMatch(written::contains);
+            boolean isLeftToAncestor = inCharge.contains(one.parent);
+            if (!isOvertime
+                    && (isLeftToAncestor || (one.heeds && one.lives) || (one.hasTrap && aboveAnApp.contains(one)))) {
+                inCharge.add(one);
+            }
             if (one.freeSince == null
-                    && !written.contains(one.input)
+                    && !isFed
+                    && !isLeftToAncestor
                     && (one.parent == null || one.parent.freeSince != null)) {
                 one.freeSince = now;
             }
-            if (one.freeSince != null && !isLate && (one.jobAhead() != null || putOff.contains(one.parent))) {
+            if (one.freeSince != null && (one.jobAhead() != null || putOff.contains(one.parent))) {
                 putOff.add(one);
                 one.wasPutOff = true;
                 one.freeSince = now;
-                readersFreeAt = now.plus(longestTurn);
             }
-            anAppWaits |= one.waits() && one.freeSince != null && one.heeds && !spared.contains(one);
+            anAppWaits |= one.heeds
+                    && (isOvertime
+                            ? one.waits() && one.freeSince != null && !spared.contains(one)
+                            : one.lives && (one.freeSince != null || (isLeftToAncestor && !isFed)));
         }
         boolean sent = false;
         for (Member one : members) {
@@ -251,23 +271,17 @@ final class Termination {
             if (one.waits() && !spared.contains(one) && isDue(one, now, anAppWaits)) {
                 one.asked = true;
                 one.signalledAt = now;
-                sent |= one.process.destroy();
+                sent |= one.signal.sendTo(one.process);
             }
-            one.mayHearFromAbove = one.parent != null && one.parent.mayPassItOn();
+            one.mayHearFromAbove = one.parent != null && one.parent.mayPassItOnTo(one);
         }
         return sent;
-    }
-
-    private void holdInputOf(Member reader) {
-        if (held.size() < MOST_HELD && !held.containsKey(reader.input)) {
-            HeldPipe.inputOf(reader.pid).ifPresent(pipe -> held.put(reader.input, pipe));
-        }
     }
 
     /** Takes the place of the readers that have gone. */
     private void drainPipes() {
         held.forEach((name, pipe) -> {
-            if (members.stream().noneMatch(one -> one.lives && name.equals(one.standardInput))) {
+            if (members.stream().noneMatch(one -> one.lives && one.reads(name))) {
                 pipe.drain();
             }
         });
@@ -296,11 +310,30 @@ final class Termination {
         return now.minus(one.freeSince).compareTo(aboveHasTime ? wait.plus(patience) : wait) >= 0;
     }
 
+    /** For when a timeout has passed since the last signal. Says whether a process is left that needs one of its own. */
+    boolean extend() {
+        if (isOvertime) {
+            return freeReaders();
+        }
+        isOvertime = true;
+        boolean any = false;
+        for (Member one : members) {
+            one.hadItsTime = one.heeds && (one.asked || !one.lives);
+            one.foreground = one.lives ? one.foreground : null;
+            any |= one.waits() && one.inputs.stream().noneMatch(this::hasWriterThatWasAsked);
+        }
+        return any || freeReaders();
+    }
+
+    private boolean hasWriterThatWasAsked(String pipe) {
+        return members.stream().anyMatch(one -> one.lives && one.asked && one.outputs.contains(pipe));
+    }
+
     /**
-     * For when the writers have had their time. Says whether a reader is left that needs its own: it may be the app, or a trap may
-     * be waiting for it. So does a process whose time went on a foreground job, and the readers then wait on for it.
+     * The writers have had their time. A reader needs its own if it may be the app, or a trap may be waiting for it.
+     * So does a process whose time went on a foreground job, and the readers then wait on for it.
      */
-    boolean freeReaders() {
+    private boolean freeReaders() {
         boolean oneIsOwedTime = members.stream().anyMatch(one -> one.lives && one.heeds && one.wasPutOff);
         boolean any = oneIsOwedTime;
         for (Member one : members) {
@@ -312,11 +345,14 @@ final class Termination {
                 job.process.destroyForcibly(); // Its time is up, and a later exit could run the trap as the app saves.
             }
             if (!oneIsOwedTime) {
-                one.input = null;
+                one.inputs.clear();
             }
             one.wasPutOff = false;
         }
-        members.forEach(one -> one.foreground = null);
+        for (Member one : members) {
+            one.hadItsTime &= one.foreground == null;
+            one.foreground = null;
+        }
         return any;
     }
 }

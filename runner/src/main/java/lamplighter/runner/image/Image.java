@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.runner.linux.StopSignal;
 import lamplighter.runner.tools.IdRange;
 
 /**
@@ -15,9 +16,16 @@ import lamplighter.runner.tools.IdRange;
  *
  * @param environment as {@code NAME=VALUE}. Of two with one name, the later counts.
  * @param port the TCP port that it exposes, if that is just one
+ * @param stopSignal SIGTERM, unless it names another signal
  */
 public record Image(
-        Path root, List<String> command, List<String> environment, String folder, User user, OptionalInt port) {
+        Path root,
+        List<String> command,
+        List<String> environment,
+        String folder,
+        User user,
+        OptionalInt port,
+        StopSignal stopSignal) {
     /** Stands for the ids that a container lacks, as owners of files and as further groups. */
     static final long NOBODY = 65_534;
 
@@ -33,7 +41,8 @@ public record Image(
         if (!Files.isDirectory(root)) {
             throw new IOException("there is no such folder");
         }
-        return new Image(root, List.of(), List.of(), "/", new User(0, 0, List.of()), OptionalInt.empty());
+        return new Image(
+                root, List.of(), List.of(), "/", new User(0, 0, List.of()), OptionalInt.empty(), StopSignal.TERM);
     }
 
     /** Reads what umoci made of the image's configuration, with the user's name looked up. */
@@ -48,6 +57,7 @@ public record Image(
         Stream<String> ownHome = Files.exists(home) ? Stream.of(Files.readString(home)) : Stream.empty();
         JsonNode process = config.path("process");
         JsonNode user = process.path("user");
+        JsonNode notes = config.path("annotations");
         return new Image(
                 bundle.resolve("rootfs"),
                 // ENTRYPOINT [""] is how an image drops that of its base.
@@ -67,9 +77,10 @@ public record Image(
                                 .map(JsonNode::asLong)
                                 .map(group -> group < IdRange.SIZE ? group : NOBODY)
                                 .toList()),
-                onlyPort(config.path("annotations")
-                        .path("org.opencontainers.image.exposedPorts")
-                        .asText()));
+                onlyPort(notes.path("org.opencontainers.image.exposedPorts").asText()),
+                StopSignal.parse(notes.path("org.opencontainers.image.stopSignal")
+                                .asText())
+                        .orElse(StopSignal.TERM));
     }
 
     private static OptionalInt onlyPort(String exposed) {

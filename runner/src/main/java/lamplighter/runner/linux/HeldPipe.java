@@ -32,10 +32,10 @@ public final class HeldPipe implements AutoCloseable {
         this.descriptor = descriptor;
     }
 
-    /** Empty unless its standard input is a pipe that it can only read, and this process may trace it. */
-    public static Optional<HeldPipe> inputOf(int pid) {
+    /** Empty unless that descriptor is a pipe that it can only read, and this process may trace it. */
+    public static Optional<HeldPipe> inputOf(int pid, int itsDescriptor) {
         try (var process = new FollowedProcess(pid)) {
-            int copy = process.copyOf(0);
+            int copy = process.copyOf(itsDescriptor);
             if (FCNTL.call(copy, F_GETPIPE_SZ) > 0 && (FCNTL.call(copy, F_GETFL) & O_ACCMODE) == 0) {
                 return Optional.of(new HeldPipe(copy));
             }

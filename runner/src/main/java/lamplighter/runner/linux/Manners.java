@@ -2,23 +2,47 @@ package lamplighter.runner.linux;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What {@code /proc} shows, beyond {@link ProcessStat}, of how a process will take a stop. No call touches a disk. */
 public final class Manners {
+    /** A launcher makes its pipes early, and a server may have thousands of sockets. */
+    private static final int DESCRIPTORS_SEARCHED = 32;
+
     private Manners() {}
 
+    /** Whether it has a handler for the signal. */
+    public static boolean catches(int pid, StopSignal signal) {
+        return signal.isIn(mask(pid, "SigCgt:"));
+    }
+
     /**
-     * Whether it has a child and may take SIGTERM with no handler, as tini does. It blocks the signal, which does not show while it
-     * waits for it. Nor does the call that it waits in, for as long as it wants a CPU.
+     * Whether it may take the signal with no handler, as tini and mysqld do. It blocks the signal, which does not show while it
+     * waits for it. Nor does the call that it waits in, for as long as it wants a CPU, so a parent that runs gets the benefit of the doubt.
      */
-    public static boolean mayBeInit(int pid) {
+    public static boolean mayAwait(int pid, StopSignal signal) {
         String call = Counters.of(Path.of("/proc/" + pid), "wchan").text().strip();
-        return (call.contains("sigtimedwait")
-                        || call.equals("0")
-                        || ProcessStat.of(pid).filter(ProcessStat::blocksTerm).isPresent())
-                && !ProcessStat.childrenOf(pid).isEmpty();
+        return call.contains("sigtimedwait")
+                || signal.isIn(mask(pid, "SigBlk:"))
+                || (call.equals("0") && !ProcessStat.childrenOf(pid).isEmpty());
+    }
+
+    /** From {@code status}, since {@code stat} leaves out the real-time signals. */
+    private static long mask(int pid, String name) {
+        return Counters.of(Path.of("/proc/" + pid), "status")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(name))
+                .mapToLong(line ->
+                        Long.parseUnsignedLong(line.substring(name.length()).strip(), 16))
+                .findFirst()
+                .orElse(0);
     }
 
     public static boolean isShell(int pid) {
@@ -30,6 +54,26 @@ public final class Manners {
     /** The name of the pipe, socket or file at that descriptor. Empty for a device. */
     public static Optional<String> stream(int pid, int descriptor) {
         return link(pid, "fd/" + descriptor).filter(name -> !name.matches("/dev/(?!shm/).*"));
+    }
+
+    /** The {@linkplain #stream streams} that it has open for reading, each with a descriptor. */
+    public static Map<String, Integer> inputs(int pid) {
+        Map<String, Integer> inputs = new HashMap<>();
+        IntStream.range(0, DESCRIPTORS_SEARCHED)
+                .filter(descriptor -> isReadable(pid, descriptor))
+                .forEach(descriptor -> stream(pid, descriptor).ifPresent(name -> inputs.putIfAbsent(name, descriptor)));
+        return inputs;
+    }
+
+    /** The link has the mode in which the descriptor was opened. */
+    private static boolean isReadable(int pid, int descriptor) {
+        try {
+            return Files.getPosixFilePermissions(
+                            Path.of("/proc/" + pid + "/fd/" + descriptor), LinkOption.NOFOLLOW_LINKS)
+                    .contains(PosixFilePermission.OWNER_READ);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static Optional<String> link(int pid, String name) {

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
  *
  * @param startTicks when it was forked, in clock ticks since the boot
  * @param exiting whether its main thread has begun to exit, and {@code ended} whether it is through
- * @param catchesTerm whether it has a handler for SIGTERM
  * @param cpuTicks its own, and those of the children that it has waited for
  * @param waitStatus once it is exiting, what its parent will be told
  */
@@ -34,9 +33,7 @@ public record ProcessStat(
         long startTicks,
         boolean exiting,
         boolean ended,
-        boolean blocksTerm,
         boolean ignoresInt,
-        boolean catchesTerm,
         long cpuTicks,
         int waitStatus) {
     /** Linux reports in hundredths of a second, whatever its own tick. */
@@ -65,9 +62,7 @@ public record ProcessStat(
                 Long.parseLong(fields[19]),
                 (Long.parseLong(fields[6]) & PF_EXITING) != 0,
                 fields[0].equals("Z"),
-                Signal.TERM.isIn(fields[29]),
                 Signal.INT.isIn(fields[30]),
-                Signal.TERM.isIn(fields[31]),
                 IntStream.rangeClosed(11, 14)
                         .mapToLong(field -> Long.parseLong(fields[field]))
                         .sum(),

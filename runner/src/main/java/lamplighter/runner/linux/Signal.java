@@ -9,7 +9,7 @@ public enum Signal {
     CONT(18),
     STOP(19);
 
-    private static final Libc SEND = new Libc("kill");
+    static final Libc SEND = new Libc("kill");
 
     final int number;
 

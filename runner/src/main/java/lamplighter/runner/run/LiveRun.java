@@ -3,6 +3,7 @@ package lamplighter.runner.run;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import lamplighter.runner.linux.StopSignal;
 
 /** A run, as its {@link RunKind} sees it. Only for the kind's thread. */
 public interface LiveRun {
@@ -52,8 +53,8 @@ public interface LiveRun {
      */
     void started(String address, Runnable askToStop);
 
-    /** A way to ask it to stop: sees that each process which it has now gets SIGTERM, but for its carriers. */
-    void terminate();
+    /** A way to ask it to stop: sees that each process which it has now is signalled in its turn, but for its carriers. */
+    void terminate(StopSignal signal);
 
     /** Whether it waits for something that the box must fetch. That time is not the app's. */
     void heldBack(boolean isHeld);

@@ -60,11 +60,7 @@ class TerminationTest {
                 sidecar $HELPER; $APP; true
                 trap 'forward $p; wait $p' TERM; $APP & p=$!; idle
                 trap 'forward $p; await asked' TERM; $APP dies & p=$!; idle
-                trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; (up sleep 600)
-                trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; up sleep 600 | cat
                 sidecar $HELPER; trap 'sleep 2; flock -n sidecar true || : >saved; exit' TERM; : >ready; wait
-                trap exit TERM; $APP & idle
-                trap : TERM; : >ready; (up sleep 600); : >saved
                 exec $MASTER forwards $APP
                 exec $MASTER leaves $APP
                 exec $MASTER forwards sh -c 'trap ": >saved; exit" TERM; (: >ready; exec sleep 600) & wait'
@@ -117,8 +113,6 @@ class TerminationTest {
                 ($APP &); exec $HELPER
                 sidecar $HELPER; ($APP &); wait
                 trap 'forward $(cat pid); exit' TERM; ($APP &); idle
-                trap 'forward $(cat pid); await saved' TERM; (setsid $APP &); (up sleep 600)
-                trap 'forward $(cat pid); wait' TERM; ($APP &); idle
                 (trap 'forward $(cat pid); exit' TERM; ($APP &); idle); true
                 trap 'sleep 5; kill $(cat pid)' TERM; (SAVE_SECONDS=20 $APP &); idle; kill $!
                 """);
@@ -213,10 +207,55 @@ class TerminationTest {
                 """);
     }
 
+    /** Docker would kill these at the timeout. Here the rest of the script is asked then. */
+    @TestFactory
+    Stream<DynamicTest> scriptsThatNeedOvertime() throws Exception {
+        return allSave(ofSeconds(15), """
+                trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; (up sleep 600)
+                trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; up sleep 600 | cat
+                trap exit TERM; $APP & idle
+                trap : TERM; : >ready; (up sleep 600); : >saved
+                trap 'forward $(cat pid); await saved' TERM; (setsid $APP &); (up sleep 600)
+                trap 'forward $(cat pid); wait' TERM; ($APP &); idle
+                """);
+    }
+
+    /** Each takes over a third of the timeout, and needs all that is beneath it to be left alone meanwhile. */
+    @TestFactory
+    Stream<DynamicTest> slowWrappers() throws Exception {
+        return allSave(ofSeconds(24), """
+                trap 'sleep 10; kill $p; wait $p' TERM; $APP dies & p=$!; idle
+                (trap 'sleep 10; kill $p; wait $p' TERM; $APP dies & p=$!; idle); true
+                trap 'kill $p; wait $p' TERM; SAVE_SECONDS=12 $APP & p=$!; idle
+                SAVE_SECONDS=12 exec $MASTER forwards $APP
+                trap 'sleep 10; [ -e asked ] || : >saved; kill -9 $p; exit' TERM; $APP & p=$!; idle
+                trap exit TERM; sh -c ': >ready; sleep 12; : >saved'; true
+                """);
+    }
+
+    @TestFactory
+    Stream<DynamicTest> scriptsThatPassItOnAndLeave() throws Exception {
+        return allSave(ofHours(1), """
+                trap 'kill $p; await asked' TERM; $APP & p=$!; idle
+                trap 'kill $p' TERM; $APP & p=$!; idle
+                """);
+    }
+
+    @TestFactory
+    Stream<DynamicTest> launchersThatReadTheirApp() throws Exception {
+        return allSave(ofHours(1), """
+                exec /usr/bin/python3 -c 'import subprocess, sys; subprocess.check_output(sys.argv[1:])' $APP
+                exec $MASTER drops $APP
+                said=$($APP)
+                mkfifo pipe; $APP >pipe & up cat pipe
+                mkfifo pipe; cat pipe & exec $APP >pipe
+                """);
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bugs/G410-kept-handler-gets-a-second-sigterm.md", withExceptions = Gap.class)
-    void anAppThatKeepsItsHandlerAndOutlivesItsScriptGetsOneSignal() throws Exception {
-        stop(ofHours(1), List.of("trap 'kill $p; await asked' TERM; SAVE_SECONDS=25 $APP & p=$!; idle"));
+    void anAppThatKeepsItsHandlerAndOutlivesAProgramThatPassedItOnGetsOneSignal() throws Exception {
+        stop(ofHours(1), List.of("SAVE_SECONDS=25 exec $MASTER deserts $APP"));
         if (!hasSaved(0)) {
             throw new Gap();
         }
@@ -231,24 +270,11 @@ class TerminationTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G523-slow-wrapper-gives-a-second-sigterm.md", withExceptions = Gap.class)
-    void anAppGetsOneSignalBeneathAWrapperThatIsSlowToPassItOn() throws Exception {
-        stop(
-                ofSeconds(24),
-                List.of("trap 'await asked; kill $p; wait $p' TERM; SAVE_SECONDS=15 $APP dies & p=$!; idle"));
-        if (!hasSaved(0)) {
-            throw new Gap();
-        }
-    }
-
+    /** As one in Node does, whose pipes are socket pairs. */
     @Test
     @ExpectedToFail(value = "journal/bugs/G627-launcher-that-reads-its-app-dies-first.md", withExceptions = Gap.class)
-    void anAppSavesThoughTheLauncherThatReadsItExitsAtOnce() throws Exception {
-        stop(
-                ofHours(1),
-                List.of(
-                        "exec /usr/bin/python3 -c 'import subprocess, sys; subprocess.check_output(sys.argv[1:])' $APP"));
+    void anAppSavesThoughTheLauncherThatReadsItFromASocketExitsAtOnce() throws Exception {
+        stop(ofHours(1), List.of("THROUGH_SOCKET=1 exec $MASTER drops $APP"));
         if (!hasSaved(0)) {
             throw new Gap();
         }

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -53,10 +54,17 @@ def helper() -> None:
 
 
 def master(manner: str, *command: str) -> None:
-    """Has a pipe to its worker, and at SIGTERM `forwards` it, `waits` or `leaves`."""
+    """Has a pipe to its worker, and at SIGTERM `forwards` it, `waits` or exits.
+
+    One that `leaves` does not read the worker, and one that `drops` it does. One that `deserts` it has passed the signal on.
+    """
 
     def stop(*_: object) -> None:
-        if manner == "leaves":
+        if manner == "deserts":
+            worker.terminate()
+            while not Path("asked").exists():
+                time.sleep(0.1)
+        if manner in ("leaves", "drops", "deserts"):
             os._exit(0)
         if manner == "forwards":
             Path("forwarding").touch()
@@ -64,7 +72,9 @@ def master(manner: str, *command: str) -> None:
             worker.terminate()
 
     signal.signal(signal.SIGTERM, stop)
-    worker = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=None if manner == "leaves" else subprocess.PIPE)
+    ends = socket.socketpair()
+    output = ends[0].fileno() if "THROUGH_SOCKET" in os.environ else subprocess.PIPE
+    worker = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=None if manner == "leaves" else output)
     Path("up").touch()
     while worker.poll() is None:
         time.sleep(0.2)
