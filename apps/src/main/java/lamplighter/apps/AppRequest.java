@@ -296,7 +296,8 @@ public abstract class AppRequest {
         refuse(why, "The box refused the request: " + why.text() + ".");
     }
 
-    final void failForLapse() {
+    /** It may be repeated for as long as the lapse lasts. */
+    protected void failForLapse() {
         fail("the box's lease lapsed");
     }
 }

@@ -245,7 +245,7 @@ public final class Agent implements AutoCloseable {
     }
 
     boolean hasConnections() {
-        return relay.connections() > 0 || (admin != null && admin.hasConnections());
+        return relay.isInUse() || (admin != null && admin.hasConnections());
     }
 
     /** Stops serving for good. */

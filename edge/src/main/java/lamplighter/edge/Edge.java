@@ -109,7 +109,7 @@ final class Edge implements AutoCloseable {
     }
 
     boolean hasConnections() {
-        return relay.connections() > 0 || admin.hasConnections();
+        return relay.isInUse() || admin.hasConnections();
     }
 
     private final class Upstreams implements ControlPlane.Upstreams {

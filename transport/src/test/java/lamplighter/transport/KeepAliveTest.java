@@ -33,9 +33,20 @@ class KeepAliveTest {
 
     private final List<RawClient> opened = new ArrayList<>();
     private volatile boolean allowed = true;
+    private volatile boolean strayed;
 
     KeepAliveTest() throws IOException {
-        var app = Upstream.app("app", chain.app.address(), Upstream.Check.NONE, () -> allowed);
+        var app = Upstream.app("app", chain.app.address(), Upstream.Check.NONE, new Upstream.Reuse() {
+            @Override
+            public boolean isAllowed() {
+                return allowed;
+            }
+
+            @Override
+            public void strayBytesCame() {
+                strayed = true;
+            }
+        });
         chain.onBox = exchange -> exchange.forward(app);
     }
 
@@ -108,6 +119,23 @@ class KeepAliveTest {
         fresh.read();
         fresh.send(OK.replace("ok", "no"));
         assertThat(next.read().body()).isEqualTo("no");
+        assertThat(strayed).isTrue();
+    }
+
+    @Test
+    void oneStrayByteIsReportedIfItComesWithTheReplyOrAfterTheNextRequest() throws Exception {
+        assertThat(request().send(OK + "x").rest()).isEmpty();
+        assertThat(strayed).isTrue();
+
+        strayed = false;
+        RawClient app = request().send(OK);
+        awaitBox();
+        RawClient next = open(chain.client()).send(GET);
+        app.read();
+        assertThat(strayed).isFalse();
+        app.send("x" + OK);
+        assertThat(next.read().status()).isEqualTo(502);
+        assertThat(strayed).isTrue();
     }
 
     @ParameterizedTest

@@ -149,7 +149,7 @@ class UploadTest {
     @Test
     void soItDoesIfTheSenderOfASpooledBodyLeaves(@TempDir Path folder) throws Exception {
         try (var app = acknowledgeSpooledBodyWhoseSenderLeaves(folder, () -> {})) {
-            assertThat(app.rest().length()).isEqualTo(32 << 20);
+            assertThat(app.bytes(32 << 20).length()).isEqualTo(32 << 20);
         }
     }
 
@@ -161,7 +161,7 @@ class UploadTest {
             CompletableFuture<Void> drained = chain.boxRelay.drain();
 
             assertThatThrownBy(() -> drained.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-            assertThat(app.rest().length()).isEqualTo(32 << 20);
+            assertThat(app.bytes(32 << 20).length()).isEqualTo(32 << 20);
         }
         assertThat(chain.boxRelay.drain()).succeedsWithin(Duration.ofMinutes(1));
     }
@@ -170,7 +170,7 @@ class UploadTest {
     void thatBodyArrivesThoughOthersHaveTakenAllTheRoom(@TempDir Path folder) throws Exception {
         try (var _ = new FullUploadRoom();
                 var app = acknowledgeSpooledBodyWhoseSenderLeaves(folder, () -> {})) {
-            assertThat(app.rest().length()).isEqualTo(32 << 20);
+            assertThat(app.bytes(32 << 20).length()).isEqualTo(32 << 20);
         }
     }
 
@@ -235,8 +235,8 @@ class UploadTest {
         chain.onBox = exchange -> {
             exchange.observe(new Observer() {
                 @Override
-                public boolean awaitsDelivery() {
-                    return true;
+                public Duration grace() {
+                    return Duration.ofHours(1);
                 }
 
                 @Override
@@ -259,7 +259,7 @@ class UploadTest {
             client.head();
             client.close();
 
-            assertThat(app.rest()).isEqualTo("hi");
+            assertThat(app.bytes(2)).isEqualTo("hi");
             assertThatThrownBy(() -> {
                         for (int i = 0; i < 300; i++) {
                             app.send("1\na\n");

@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import lamplighter.apps.AppRequest;
 import lamplighter.protocol.agent.Gate;
@@ -23,6 +22,7 @@ import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.runner.sockets.HeldSockets;
 import lamplighter.runner.sockets.ReplyWriter;
+import lamplighter.runner.sockets.UnreadBytes;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Shares;
@@ -30,10 +30,9 @@ import lamplighter.transport.http.Target;
 import lamplighter.transport.http.Upstream;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link AppRequest} that came over HTTP. It outlasts its exchange while an acknowledged upload is on its way to the app. */
+/** An {@link AppRequest} that came over HTTP. It outlasts its exchange while its app has yet to read what the client sent. */
 final class AdmittedRequest extends AppRequest implements Observer {
     private static final Duration LAPSE_POLL = Duration.ofMillis(100);
-    private static final Duration DELIVERY_POLL = Duration.ofMillis(250);
 
     /** Most replies end sooner, and are spared the search for their writer. */
     private static final Duration FIND_WRITER_AFTER = Duration.ofMillis(20);
@@ -56,7 +55,10 @@ final class AdmittedRequest extends AppRequest implements Observer {
     private boolean gathering;
     private boolean badGateway;
     private boolean mayHaveLeftEdge;
-    private boolean delivering;
+
+    /** Null unless a delivery is awaited. */
+    private @Nullable Runnable hangUp;
+
     private boolean outlastsExchange;
 
     AdmittedRequest(
@@ -199,6 +201,14 @@ final class AdmittedRequest extends AppRequest implements Observer {
         stopAwaitingDelivery();
     }
 
+    /** A lapse ends only the reply. A frozen app may yet thaw, and read what it has acknowledged. */
+    @Override
+    protected void failForLapse() {
+        if (!exchange.owesAcknowledgedBody()) {
+            exchange.fail(GATEWAY_TIMEOUT, "The app may have seen the request, but the box's lease lapsed.");
+        }
+    }
+
     @Override
     protected void cutOff() {
         exchange.cutOff();
@@ -281,45 +291,47 @@ final class AdmittedRequest extends AppRequest implements Observer {
         if (counted) {
             metrics.ended();
         }
-        outlastsExchange = delivering;
+        outlastsExchange = hangUp != null;
         if (!outlastsExchange) {
             noteEnded();
         }
     }
 
     @Override
-    public void deliveryBegan(Predicate<Duration> movedWithin) {
-        delivering = true;
-        watchDelivery(movedWithin, Duration.ZERO);
-    }
-
-    /** An app that never reads the body must still fall asleep. It is not blamed while it may be frozen. */
-    private void watchDelivery(Predicate<Duration> movedWithin, Duration still) {
-        if (!delivering || still.compareTo(drain) >= 0) {
-            stopAwaitingDelivery();
-            return;
-        }
-        boolean excused = movedWithin.test(DELIVERY_POLL.multipliedBy(2)) || !isAllowed();
-        Runnable next = () -> watchDelivery(movedWithin, excused ? Duration.ZERO : still.plus(DELIVERY_POLL));
-        var _ = exchange.eventLoop().schedule(next, DELIVERY_POLL.toMillis(), TimeUnit.MILLISECONDS);
+    public void deliveryBegan(Runnable itsHangUp) {
+        hangUp = itsHangUp;
     }
 
     @Override
-    public boolean awaitsDelivery() {
-        return delivering;
+    public long unreadBytes() {
+        long spare = exchange.bytesSinceMessage().orElse(0);
+        return new UnreadBytes(() -> appsAddress, spare, requireNonNull(exchange.sentFrom())).getAsLong();
+    }
+
+    @Override
+    public boolean isFrozen() {
+        return !isAllowed();
+    }
+
+    @Override
+    public Duration grace() {
+        return drain;
     }
 
     @Override
     public void deliveryEnded() {
-        stopAwaitingDelivery();
-    }
-
-    /** The delivery itself is not cut, since the app may live to read it, as after a lapse. */
-    private void stopAwaitingDelivery() {
-        delivering = false;
+        hangUp = null;
         if (outlastsExchange) {
             outlastsExchange = false;
             noteEnded();
         }
+    }
+
+    /** The delivery itself is not cut, since the app may live to read it. A server that is stopping may wait for the hang-up. */
+    private void stopAwaitingDelivery() {
+        if (hangUp != null) {
+            hangUp.run();
+        }
+        deliveryEnded();
     }
 }

@@ -57,6 +57,7 @@ import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.transport.http.Limits;
+import lamplighter.transport.net.ConnectionQuota;
 
 /**
  * Where apps read and commit their state. A token names one app under one tenure, and dies with its run, so an app can

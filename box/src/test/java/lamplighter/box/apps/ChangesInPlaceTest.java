@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.agent.slots.AppTenure;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is done to one app, or to one of its hostnames, touches nothing else in its slot. */
 @Timeout(60)
@@ -188,9 +186,6 @@ class ChangesInPlaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G588-websocket-loses-its-last-messages.md",
-            withExceptions = SocketException.class)
     void anAppThatIsBehindGetsAWebSocketsLastMessage() throws Exception {
         fixture.listensAtOnce = false;
         byte[] message = {(byte) 0x81, (byte) 0x81, 0, 0, 0, 0, 'x'};

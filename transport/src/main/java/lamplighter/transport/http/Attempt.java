@@ -67,6 +67,7 @@ final class Attempt {
     private @Nullable Object replysEnd;
     private boolean reusable;
     private boolean acceptsUpload;
+    private long unreadByApp;
     private UploadRoom.@Nullable Claim room;
 
     private boolean endsByClosing;
@@ -147,6 +148,9 @@ final class Attempt {
         exchange.progressed();
         if (state == State.DELIVERING
                 || (piece instanceof HttpObject http && http.decoderResult().isFailure())) {
+            if (state == State.SENT && outbound != null && outbound.wasKept() && isNoReply(piece)) {
+                upstream.reuse().strayBytesCame();
+            }
             ReferenceCountUtil.release(piece);
             fail("the reply was malformed or cut short");
         } else if (piece instanceof HttpResponse head) {
@@ -183,6 +187,15 @@ final class Attempt {
         }
     }
 
+    /** And not merely a reply that is too long, or that a close has cut short. */
+    private static boolean isNoReply(Object piece) {
+        return piece instanceof HttpObject http && http.decoderResult().cause() instanceof IllegalArgumentException;
+    }
+
+    boolean acceptsUpload() {
+        return acceptsUpload;
+    }
+
     private boolean isStillSending() {
         return outbound != null && !outbound.isBroken() && !(upload.hasEnded() && outbound.hasSentAll());
     }
@@ -194,6 +207,7 @@ final class Attempt {
     private void endReplyOnceSent(Duration still) {
         if (isStillSending() && still.compareTo(UPLOAD_STALL) < 0) {
             boolean excused = isReadByApp(Exchange.STILL_READING)
+                    || emptiesItsSocket(still)
                     || !exchange.replyMayLeave()
                     || (outbound != null && outbound.hasSentAll() && !reply.hasBegun());
             Duration next = excused ? Duration.ZERO : still.plus(UPLOAD_POLL);
@@ -201,6 +215,15 @@ final class Attempt {
         } else {
             endReply();
         }
+    }
+
+    /** TCP shows a slow reader only now and then. The kernel is asked once it has shown nothing for a second. */
+    private boolean emptiesItsSocket(Duration still) {
+        long before = unreadByApp;
+        if (still.isPositive() && still.toMillisPart() == 0) {
+            unreadByApp = exchange.observer().unreadBytes();
+        }
+        return unreadByApp < before;
     }
 
     private void endReply() {
@@ -436,9 +459,22 @@ final class Attempt {
             loop.acquirer().forget(this);
             return;
         }
-        boolean keeps = replied && reusable && upload.hasEnded() && connection.isClean() && upstream.mayReuse();
+        boolean mayKeep = replied && reusable && upload.hasEnded() && upstream.mayReuse();
+        if (mayKeep && connection.hasLeftovers()) {
+            upstream.reuse().strayBytesCame();
+        }
+        boolean keeps = mayKeep && connection.isClean();
         if (!keeps && acceptsUpload && upload.hasEnded() && !(replied && upload.isSmall())) {
-            deliver(connection);
+            deliver(
+                    connection,
+                    upload.isSmall() ? Delivery.Kind.SMALL_UPLOAD : Delivery.Kind.UPLOAD,
+                    replied || was == State.DELIVERING);
+            return;
+        }
+        if (was == State.TUNNEL && !exchange.isOpen() && mayHaveUnreadMessages(connection)) {
+            loop.acquirer()
+                    .forget(this); // Or visitors who send and leave would fill the places of an app that never reads.
+            deliver(connection, Delivery.Kind.MESSAGES, true);
             return;
         }
         if (room != null) {
@@ -457,25 +493,34 @@ final class Attempt {
         }
     }
 
+    private boolean mayHaveUnreadMessages(Outbound connection) {
+        return upstream.isBox()
+                || connection.unsentBytes() > 0
+                || exchange.observer().unreadBytes() > 0;
+    }
+
     /** Its sender may have left on hearing the status, with the body unread, or megabytes of it still on their way. */
-    private void deliver(Outbound connection) {
+    private void deliver(Outbound connection, Delivery.Kind kind, boolean replyIsOver) {
         UploadRoom.Claim claim = room == null ? exchange.newClaim() : room;
         claim.update(connection.unsentBytes(), 0);
         Runnable closeSpool = upload.handOverSpool();
-        exchange.deliveryBegan(connection);
+        Observer observer = exchange.observer();
+        observer.deliveryBegan(connection::endOutput);
         loop.awaitDelivery(connection, () -> {
             claim.release();
             closeSpool.run();
             loop.acquirer().forget(this);
-            exchange.deliveryEnded();
+            observer.deliveryEnded();
         });
-        // With no room, its sender has heard nothing.
+        // With no room, the sender of an upload has heard nothing.
         if (connection.isBroken() || !claim.isGranted()) {
             connection.close();
-        } else if (upload.isSmall()) {
-            connection.closeOnceRead(exchange::awaitsDelivery);
-        } else {
-            connection.closeOnceDelivered(loop.limits().quiet(), exchange::awaitsDelivery);
+            return;
         }
+        new Delivery(connection, kind, observer, loop.limits().quiet(), () -> {
+                    loop.acquirer().forget(this);
+                    loop.setAside(app(), connection);
+                })
+                .begin(replyIsOver);
     }
 }

@@ -545,16 +545,13 @@ public final class Exchange {
         observer.upstreamFinished();
     }
 
-    void deliveryBegan(Outbound connection) {
-        observer.deliveryBegan(connection::tookBytesWithin);
+    Observer observer() {
+        return observer;
     }
 
-    boolean awaitsDelivery() {
-        return observer.awaitsDelivery();
-    }
-
-    void deliveryEnded() {
-        observer.deliveryEnded();
+    /** Whether an app has acknowledged the upload, and more of it is to come. To end the exchange now would cut that short. */
+    public boolean owesAcknowledgedBody() {
+        return open && attempt != null && attempt.acceptsUpload() && !upload.hasEnded();
     }
 
     boolean isUpgrade() {

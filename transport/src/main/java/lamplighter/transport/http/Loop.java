@@ -16,7 +16,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import lamplighter.transport.net.ConnectionQuota;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.MutualTls;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class Loop {
     /** One box may have 2/3 of a relay's places or sockets, and one app 4/7. */
     static final int SHARE_FACTOR = 2;
+
+    private static final int STREAMS_PER_SET_ASIDE = 8;
 
     private final EventLoop eventLoop;
     private final Shares places;
@@ -48,7 +52,8 @@ final class Loop {
     private final Future<?> sweeper;
     private final Queue<Upstream> abandoned = new ConcurrentLinkedQueue<>();
     private final Queue<Upstream> recalled = new ConcurrentLinkedQueue<>();
-    private int deliveries;
+    private final ConnectionQuota setAside;
+    private final AtomicInteger deliveries = new AtomicInteger();
     private boolean draining;
     private boolean retired;
 
@@ -61,6 +66,7 @@ final class Loop {
         idleClients = new IdleClients(eventLoop, toBoxes == null ? Answers.CLOSING : Answers.OVERLOADED);
         pool = new Pool(limits.upstreamIdle());
         acquirer = new ConnectionAcquirer(this, pool, descriptors);
+        setAside = new ConnectionQuota(Math.ceilDiv(descriptors.streamsPerLoop(), STREAMS_PER_SET_ASIDE));
         sweeper = eventLoop.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -75,14 +81,25 @@ final class Loop {
         checkDrained();
     }
 
-    /** An acknowledged upload goes on after its exchange, and a drain waits for it. */
+    /** A {@link Delivery} goes on after its exchange, and a drain waits for it. */
     void awaitDelivery(Outbound connection, Runnable closed) {
-        deliveries++;
+        deliveries.incrementAndGet();
         var _ = connection.channel.closeFuture().addListener(_ -> {
             closed.run();
-            deliveries--;
+            deliveries.decrementAndGet();
             checkDrained();
         });
+    }
+
+    /** For a delivery that has no place among the visitors'. When there are too many, the app with the most loses its oldest. */
+    void setAside(String app, Outbound connection) {
+        setAside.admit(connection.channel);
+        setAside.chargeTo(app, connection.channel);
+    }
+
+    /** Any thread may ask. */
+    boolean isDelivering() {
+        return deliveries.get() > 0;
     }
 
     Future<Channel> dial(Upstream upstream, Duration connectTimeout) {
@@ -170,7 +187,7 @@ final class Loop {
     }
 
     private void checkDrained() {
-        if (draining && inbounds.isEmpty() && deliveries == 0) {
+        if (draining && inbounds.isEmpty() && !isDelivering()) {
             drained.complete(null);
         }
     }

@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Follows one {@link Exchange}, on its event loop. */
 public interface Observer {
@@ -61,15 +60,29 @@ public interface Observer {
         exchange.broken(why);
     }
 
-    /** Before {@link #ended}: an upload that the upstream has acknowledged goes on, whatever becomes of its exchange. */
-    default void deliveryBegan(Predicate<Duration> movedWithin) {}
+    /**
+     * Before {@link #ended}: a {@link Delivery} goes on, whatever becomes of its exchange.
+     *
+     * @param hangUp tells the app that its client has gone, behind all that the client sent
+     */
+    default void deliveryBegan(Runnable hangUp) {}
 
-    /** Whether an app that has all of that upload may still be reading it. Its connection stays open meanwhile, unless it writes. */
-    default boolean awaitsDelivery() {
+    /** How much of the upload, or of a WebSocket's messages, the kernel holds for an app that has yet to read it. */
+    default long unreadBytes() {
+        return 0;
+    }
+
+    /** Whether the app may be unable to read. */
+    default boolean isFrozen() {
         return false;
     }
 
-    /** That upload's connection has closed, before or after {@link #ended}. */
+    /** How long an app may take over what it has read from its socket, while it writes on. */
+    default Duration grace() {
+        return Duration.ofSeconds(10);
+    }
+
+    /** The delivery is over, or is no longer worth waiting for. It may be called more than once, before or after {@link #ended}. */
     default void deliveryEnded() {}
 
     /** Called once: the reply was handed to the socket, or the client or the upstream went away. */

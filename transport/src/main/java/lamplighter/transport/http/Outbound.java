@@ -6,6 +6,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.NotYetConnectedException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import lamplighter.transport.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +26,6 @@ final class Outbound extends Connection {
     /** When a peer closes, all that the kernel holds is read at once, whether or not the client takes any. */
     private static final int APP_RECEIVE_BYTES = 128 * 1024;
 
-    /** In place of {@link #LINGER} after a small upload, whose reply may well be a stream that nobody wants. */
-    private static final Duration BRIEF_LINGER = Duration.ofMillis(250);
-
     private final Pool pool;
     private final Upstream upstream;
     private final ReplyDecoder decoder;
@@ -38,6 +35,9 @@ final class Outbound extends Connection {
     private boolean inputIntact = true;
     private boolean lingering;
     private boolean peerWrote;
+    private boolean hasEndedOutput;
+    private boolean wasKept;
+    private boolean isClosed;
     private @Nullable Future<?> nextLook;
     private @Nullable UnwantedReply unwanted;
     private long idleSince;
@@ -74,7 +74,7 @@ final class Outbound extends Connection {
     void giveBack() {
         flush();
         attempt = null;
-
+        wasKept = true;
         decoder.expectNothing();
         setPaused(false);
         // An app's idle timer began when it wrote the reply's end, which may then have waited in the kernel through
@@ -118,6 +118,16 @@ final class Outbound extends Connection {
         return isOpen() && !broken && !decoder.hasLeftovers() && (upstream.isBox() || hasSentAll());
     }
 
+    /** While a reply's last piece is being handled: whether more was read behind it. */
+    boolean hasLeftovers() {
+        return decoder.hasLeftovers();
+    }
+
+    /** Whether it has carried an earlier request. */
+    boolean wasKept() {
+        return wasKept;
+    }
+
     /** Whether the kernel has taken all that was written. */
     boolean hasSentAll() {
         ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
@@ -127,31 +137,6 @@ final class Outbound extends Connection {
     int unsentBytes() {
         ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
         return waiting == null ? 0 : Math.toIntExact(waiting.totalPendingWriteBytes());
-    }
-
-    /** Closes gently once the peer has all that was written, or has taken none for that long. A silent peer has as long as it is awaited. */
-    void closeOnceDelivered(Duration patience, BooleanSupplier awaited) {
-        beginLingering();
-        linger(patience, awaited);
-    }
-
-    /** The same after a small upload. A peer that goes on with its reply soon learns from a reset that nobody listens. */
-    void closeOnceRead(BooleanSupplier awaited) {
-        unwanted = upstream.isBox() ? null : new UnwantedReply(() -> {});
-        beginLingering();
-        lookAgain(BRIEF_LINGER, () -> {
-            peerWrote = false; // What follows a head at once may have crossed its client's close.
-            lingerBriefly(awaited);
-        });
-    }
-
-    private void lingerBriefly(BooleanSupplier awaited) {
-        if (isTaking(LINGER) || (!peerWrote && awaited.getAsBoolean())) {
-            lookAgain(BRIEF_LINGER, () -> lingerBriefly(awaited));
-        } else {
-            resetOnClose(peerWrote);
-            close();
-        }
     }
 
     /**
@@ -176,14 +161,17 @@ final class Outbound extends Connection {
 
     /** Discards input until the peer closes too, since a reset could destroy what it has yet to read. */
     void closeGently() {
-        closeOnceDelivered(Duration.ZERO, () -> false);
+        linger();
+        endOutput();
+        lookAgain(LINGER, this::close);
     }
 
-    private void beginLingering() {
+    /** It belongs to no attempt from here on. Input is discarded, and the end of a reply ends the output. */
+    void linger() {
         attempt = null;
         lingering = true;
         setReading(true);
-        shutOutput(() -> {});
+        flush();
         var _ = channel.closeFuture().addListener(_ -> {
             if (nextLook != null) {
                 nextLook.cancel(false);
@@ -191,29 +179,35 @@ final class Outbound extends Connection {
         });
     }
 
-    private void linger(Duration patience, BooleanSupplier awaited) {
-        boolean wasTaking = isTaking(patience);
+    /** Tells the peer that no more will come, behind all that has been written. */
+    void endOutput() {
+        if (!hasEndedOutput) {
+            hasEndedOutput = true;
+            shutOutput(() -> {});
+        }
+    }
+
+    boolean hasEndedOutput() {
+        return hasEndedOutput;
+    }
+
+    /** While it lingers, since {@link #forgetWrites}. */
+    boolean peerWrote() {
+        return peerWrote;
+    }
+
+    void forgetWrites() {
         peerWrote = false;
-        lookAgain(LINGER, () -> {
-            if (wasTaking || (!peerWrote && awaited.getAsBoolean())) {
-                linger(patience, awaited);
-            } else {
-                close();
-            }
-        });
     }
 
-    private boolean isTaking(Duration patience) {
-        return (unsentBytes() > 0 || isDelivering()) && tookBytesWithin(patience);
-    }
-
-    private void lookAgain(Duration after, Runnable look) {
+    void lookAgain(Duration after, Runnable look) {
         if (channel.isOpen()) {
             nextLook = channel.eventLoop().schedule(look, after.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 
     void close() {
+        isClosed = true;
         attempt = null;
         unwanted = null;
         Sockets.closeNow(channel);
@@ -223,13 +217,20 @@ final class Outbound extends Connection {
     public void channelRead(ChannelHandlerContext context, Object piece) {
         if (attempt != null) {
             attempt.received(piece);
+        } else if (isClosed) {
+            ReferenceCountUtil.release(piece);
         } else {
             peerWrote = true;
             // If nothing was asked, it is a box's farewell or an app's stray bytes.
             boolean readsOn = unwanted == null ? lingering : unwanted.received(piece);
             ReferenceCountUtil.release(piece);
+            if (!lingering) {
+                upstream.reuse().strayBytesCame();
+            }
             if (!readsOn) {
                 close();
+            } else if (piece instanceof LastHttpContent) {
+                endOutput();
             }
         }
     }

@@ -145,6 +145,11 @@ public final class Relay implements AutoCloseable {
         return descriptors.incoming();
     }
 
+    /** Whether it has a client, or stands in for one that has left. */
+    public boolean isInUse() {
+        return connections() > 0 || loops.values().stream().anyMatch(Loop::isDelivering);
+    }
+
     /** Connections to upstreams: dialling, lent and idle. */
     public int upstreamConnections() {
         return descriptors.upstream();

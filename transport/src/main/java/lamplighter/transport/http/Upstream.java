@@ -1,7 +1,6 @@
 package lamplighter.transport.http;
 
 import java.net.InetSocketAddress;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param address {@code HOST:PORT}
  * @param key the fingerprint that a box must prove; null for an app, which speaks plain HTTP
  * @param check stands in for a key, for an app whose address another may take
- * @param reuse whether a connection may carry another request just now
  */
-public record Upstream(String id, String address, @Nullable String key, Check check, BooleanSupplier reuse) {
-    private static final BooleanSupplier ALWAYS = Boolean.TRUE::booleanValue;
+public record Upstream(String id, String address, @Nullable String key, Check check, Reuse reuse) {
+    private static final Reuse ALWAYS = () -> true;
+
+    /** Whether a connection may carry more than one request. */
+    @FunctionalInterface
+    public interface Reuse {
+        /** Just now. */
+        boolean isAllowed();
+
+        /** The upstream wrote past the end of a reply, on a connection that was to be kept. Later bytes could have passed for the next reply. */
+        default void strayBytesCame() {}
+    }
 
     /** Decides whether a connection that has just been made leads to the upstream. It is unused until then. */
     @FunctionalInterface
@@ -34,12 +42,12 @@ public record Upstream(String id, String address, @Nullable String key, Check ch
         return app(id, address, Check.NONE, () -> false);
     }
 
-    public static Upstream app(String id, String address, Check check, BooleanSupplier reuse) {
+    public static Upstream app(String id, String address, Check check, Reuse reuse) {
         return new Upstream(id, address, null, check, reuse);
     }
 
     boolean mayReuse() {
-        return reuse.getAsBoolean();
+        return reuse.isAllowed();
     }
 
     boolean isBox() {

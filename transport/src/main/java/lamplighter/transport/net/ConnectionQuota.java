@@ -1,4 +1,4 @@
-package lamplighter.box.apps;
+package lamplighter.transport.net;
 
 import io.netty.channel.Channel;
 import java.util.Collections;
@@ -10,12 +10,12 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Bounds the open connections of the {@link StateApi}. The app that has the most loses one to make room, so an app that leaks
- * connections cannot stop its neighbours' commits (rule 14).
+ * Bounds a set of connections. The app that has the most loses its oldest to make room, so an app that leaks connections costs its
+ * neighbours none (rule 14). For one event loop.
  */
-final class ConnectionQuota {
-    /** Holds the connections that have shown no valid token. */
-    static final String NO_APP = "";
+public final class ConnectionQuota {
+    /** Holds the connections whose app is not known. */
+    public static final String NO_APP = "";
 
     private final int limit;
     private final Map<Channel, String> holders = new HashMap<>();
@@ -23,11 +23,11 @@ final class ConnectionQuota {
     /** The least recently charged first. */
     private final Map<String, SequencedSet<Channel>> byApp = new HashMap<>();
 
-    ConnectionQuota(int limit) {
+    public ConnectionQuota(int limit) {
         this.limit = limit;
     }
 
-    void admit(Channel channel) {
+    public void admit(Channel channel) {
         if (holders.size() >= limit) {
             var _ = Collections.max(byApp.values(), Comparator.comparingInt(Set::size))
                     .getFirst()
@@ -37,7 +37,7 @@ final class ConnectionQuota {
         var _ = channel.closeFuture().addListener(_ -> discharge(channel));
     }
 
-    void chargeTo(String app, Channel channel) {
+    public void chargeTo(String app, Channel channel) {
         discharge(channel);
         if (channel.isOpen()) {
             holders.put(channel, app);

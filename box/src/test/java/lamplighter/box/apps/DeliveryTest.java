@@ -1,0 +1,117 @@
+package lamplighter.box.apps;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static lamplighter.box.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Scanner;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The box stands in for a sender that has left on hearing the status. The test plays the sender and the app. */
+@Timeout(120)
+class DeliveryTest {
+    /** It fits in the app's socket, so TCP shows nothing of how it is read. */
+    private static final int BODY = 50_000;
+
+    @AutoClose
+    private final AppFixture fixture = new AppFixture();
+
+    @AutoClose
+    private final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+
+    @AutoClose
+    private Socket sender;
+
+    @AutoClose
+    private Socket app;
+
+    DeliveryTest() throws IOException {}
+
+    /** Node takes the end of its input for an abort, and drops what it has buffered. */
+    @Test
+    void anAppHearsOfThatOnlyOnceItHasEndedItsReply() throws Exception {
+        acknowledge(BODY);
+        sender.close();
+
+        assertThat(app.getInputStream().readNBytes(BODY)).hasSize(BODY);
+        app.setSoTimeout(2000);
+        assertThatThrownBy(app.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+
+        app.setSoTimeout(0);
+        app.getOutputStream().write("0\r\n\r\n".getBytes(US_ASCII));
+        assertThat(app.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void theRequestCountsForAsLongAsTheAppReadsFromItsSocketThoughItWritesMeanwhile() throws Exception {
+        fixture.drainTimeout = Duration.ofSeconds(2);
+        acknowledge(BODY);
+        sender.close();
+
+        for (int left = BODY; left > 0; left -= 1000) {
+            assertThat(fixture.apps.load()).anyMatch(load -> load.open() == 1);
+            assertThat(app.getInputStream().readNBytes(1000)).hasSize(1000);
+            app.getOutputStream().write("1\r\n.\r\n".getBytes(US_ASCII));
+            Thread.sleep(150);
+        }
+
+        eventually("no request is open", () -> fixture.apps.load().stream().allMatch(load -> load.open() == 0));
+    }
+
+    /** The edge still has half of the body. */
+    @Test
+    void aLapseThatOutlastsEveryHeldReplyCutsNoneOfTheBody() throws Exception {
+        acknowledge(2 * BODY);
+        var other = fixture.get("shop");
+        try (var _ = acceptRequest()) {
+            fixture.tenure.leaseRunning = false;
+            fixture.apps.freeze();
+            assertThat(other.get().statusCode()).isEqualTo(504);
+        }
+        fixture.tenure.leaseRunning = true;
+        fixture.apps.thaw();
+
+        sender.getOutputStream().write(new byte[BODY]);
+        sender.close();
+
+        assertThat(app.getInputStream().readNBytes(2 * BODY)).hasSize(2 * BODY);
+    }
+
+    /** Leaves {@link #BODY} bytes sent and unread. */
+    private void acknowledge(int length) throws Exception {
+        fixture.listensAtOnce = false;
+        sender = fixture.open().sendOnSocket("shop", "/", "Content-Length: " + length + "\r\n");
+        sender.getOutputStream().write(new byte[BODY]);
+        fixture.nextRun().announce(server.getLocalPort());
+        app = acceptRequest();
+        app.getOutputStream().write("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n".getBytes(US_ASCII));
+        assertThat(new Scanner(sender.getInputStream(), US_ASCII).findWithinHorizon("HTTP/1.1 200", 0))
+                .isNotNull();
+    }
+
+    /** Reads just its head. The box first connects only to see that the app listens. */
+    private Socket acceptRequest() throws IOException {
+        Socket next = server.accept();
+        InputStream input = next.getInputStream();
+        var head = new StringBuilder();
+        while (!head.toString().endsWith("\r\n\r\n")) {
+            int one = input.read();
+            if (one < 0) {
+                next.close();
+                return acceptRequest();
+            }
+            head.append((char) one);
+        }
+        return next;
+    }
+}
