@@ -284,7 +284,8 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
                 Words.of(definition.command().orElse("")),
                 keys.variables(app.id(), definition),
                 new Limits(
-                        definition.memoryBytes().orElse(0L), definition.cores().orElse(0.0), 0));
+                        definition.memoryBytes().orElse(0L), definition.cores().orElse(0.0), 0),
+                definition.stopTimeout().map(Duration::toMillis).orElse(null));
     }
 
     private Run newRun(AppRef app, RunSpec spec, int port, Map<String, String> variables) {

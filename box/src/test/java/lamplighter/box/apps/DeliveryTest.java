@@ -58,6 +58,7 @@ class DeliveryTest {
         acknowledge(BODY);
         sender.close();
 
+        eventually("the box has surveyed its apps", () -> !fixture.apps.load().isEmpty());
         for (int left = BODY; left > 0; left -= 1000) {
             assertThat(fixture.apps.load()).anyMatch(load -> load.open() == 1);
             assertThat(app.getInputStream().readNBytes(1000)).hasSize(1000);

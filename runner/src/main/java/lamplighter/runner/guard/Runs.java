@@ -113,7 +113,13 @@ final class Runs {
     }
 
     void stop(int run) {
-        find(run).ifPresent(live -> live.stop(settings.stopTimeout(), thawedTime));
+        find(run).ifPresent(live -> live.stop(stopTimeoutOf(live.run()), thawedTime));
+    }
+
+    private Duration stopTimeoutOf(Run run) {
+        return Optional.ofNullable(run.spec().stopTimeoutMillis())
+                .map(Duration::ofMillis)
+                .orElse(settings.stopTimeout());
     }
 
     void kill(int run) {

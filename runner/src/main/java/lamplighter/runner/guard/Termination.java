@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Until the timeout, nothing is sent beneath a process that heeds the signal.</b> Docker signals only the first process, and
  * leaves the rest to it. Where Docker would kill, as when that process exits or the timeout is over, the others are asked instead.
- * A script with a trap may pass the signal on and not wait, so what it leaves behind has the whole timeout too.
+ * A script with a trap may pass the signal on and not wait, so if it exits before all its apps, they have the whole timeout too.
  *
  * <p>Apart from that, a process is signalled at once, unless:
  *
@@ -95,6 +95,9 @@ final class Termination {
         boolean asked;
         boolean droppedItsHandler;
 
+        /** It is a script that exited before any process beneath it that heeds the signal. */
+        boolean leftItsApps;
+
         /** It has had the whole timeout to pass the signal on. */
         boolean hadItsTime;
 
@@ -154,7 +157,7 @@ final class Termination {
             if (hadItsTime) {
                 return hasTrap && foreground != null && foreground.pid != child.pid; // Its trap may be yet to run.
             }
-            return lives || hasTrap || (!catches && mayHearFromAbove);
+            return lives || leftItsApps || (!catches && mayHearFromAbove);
         }
     }
 
@@ -220,8 +223,15 @@ final class Termination {
         Set<String> written = new HashSet<>();
         Set<Member> spared = new HashSet<>();
         Set<Member> aboveAnApp = new HashSet<>();
+        Set<Member> aboveAnEndedApp = new HashSet<>();
         for (Member one : members.reversed()) {
-            one.lives = one.lives && ProcessStat.livesOn(one.pid);
+            if (one.lives && !ProcessStat.livesOn(one.pid)) {
+                one.lives = false;
+                one.leftItsApps = one.hasTrap && !aboveAnEndedApp.contains(one);
+            }
+            if (one.parent != null && (aboveAnEndedApp.contains(one) || (one.heeds && !one.lives))) {
+                aboveAnEndedApp.add(one.parent);
+            }
             if (one.waits() && one.catches && !Manners.catches(one.pid, one.signal)) {
                 one.droppedItsHandler = true;
                 one.asked = true;
@@ -244,7 +254,9 @@ final class Termination {
             boolean isFed = one.inputs.stream().anyMatch(written::contains);
             boolean isLeftToAncestor = inCharge.contains(one.parent);
             if (!isOvertime
-                    && (isLeftToAncestor || (one.heeds && one.lives) || (one.hasTrap && aboveAnApp.contains(one)))) {
+                    && (isLeftToAncestor
+                            || (one.heeds && one.lives)
+                            || (one.leftItsApps && aboveAnApp.contains(one)))) {
                 inCharge.add(one);
             }
             if (one.freeSince == null

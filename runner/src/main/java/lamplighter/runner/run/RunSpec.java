@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param digest in hexadecimal: what the image named when this version first served
  * @param variables with its secrets in the clear
+ * @param stopTimeoutMillis in place of the box's. A guard of format 3 ignores it.
  */
 public record RunSpec(
         long version,
@@ -16,8 +17,9 @@ public record RunSpec(
         @Nullable String digest,
         List<String> command,
         Map<String, String> variables,
-        Limits limits) {
-    public static final RunSpec NONE = new RunSpec(0, null, null, List.of(), Map.of(), Limits.NONE);
+        Limits limits,
+        @Nullable Long stopTimeoutMillis) {
+    public static final RunSpec NONE = new RunSpec(0, null, null, List.of(), Map.of(), Limits.NONE, null);
 
     @Override
     public String toString() {

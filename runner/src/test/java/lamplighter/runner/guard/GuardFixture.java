@@ -146,6 +146,10 @@ final class GuardFixture implements AutoCloseable {
     }
 
     void start(int run, String app) {
+        start(run, app, RunSpec.NONE);
+    }
+
+    void start(int run, String app, RunSpec spec) {
         start(
                 run,
                 Map.of(
@@ -154,7 +158,8 @@ final class GuardFixture implements AutoCloseable {
                         "FOLDER",
                         folder.toString(),
                         "LAMPLIGHTER_APP",
-                        app));
+                        app),
+                spec);
     }
 
     void start(int run, Map<String, String> environment) {

@@ -219,7 +219,7 @@ class GuardedCommandTest {
                 echo $$ >parent
                 wait
                 """.formatted(parent);
-        try (var fixture = GuardFixture.ofCommand(folder, script, ofSeconds(30))) {
+        try (var fixture = GuardFixture.ofCommand(folder, script, ofSeconds(10))) {
             fixture.lease(ofHours(1));
             fixture.start(1, "shop");
             eventually(

@@ -10,17 +10,27 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
+import lamplighter.runner.run.Limits;
+import lamplighter.runner.run.RunSpec;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each line of a table is a start script, whose app must get to save. Under a timeout of an hour, no stop can have waited for a share of it. */
+/** Each line of a table is a start script, whose app must get to save. Under a timeout of an hour, no stop can have waited for a share of it.
+ * Each table is stopped as soon as it runs, so that their timeouts pass together. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TerminationTest {
     /** A line that names {@code up}, a helper or a master is stopped only once that has begun. */
     private static final String WORDS = """
@@ -40,17 +50,15 @@ class TerminationTest {
             . ./line
             """;
 
-    /** Some stops take over 20 s by design. */
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    /** The longest stop takes 80 s by design. */
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    @TempDir
-    Path folder;
+    private enum Table {
+        /** The master is signalled after 60 s and takes 11 s, which is over half of its third. */
+        A_MASTER_THAT_IS_SIGNALLED_LATE(
+                ofSeconds(60), "trap exit TERM; (FORWARD_SECONDS=11 $MASTER forwards $APP dies &); idle"),
 
-    private GuardFixture fixture;
-
-    @TestFactory
-    Stream<DynamicTest> scriptsAndMasters() throws Exception {
-        return allSave(ofHours(1), """
+        SCRIPTS_AND_MASTERS(ofHours(1), """
                 exec $APP
                 $APP; true
                 sh -c '$APP; true'; true
@@ -60,17 +68,13 @@ class TerminationTest {
                 sidecar $HELPER; $APP; true
                 trap 'forward $p; wait $p' TERM; $APP & p=$!; idle
                 trap 'forward $p; await asked' TERM; $APP dies & p=$!; idle
-                sidecar $HELPER; trap 'sleep 2; flock -n sidecar true || : >saved; exit' TERM; : >ready; wait
                 exec $MASTER forwards $APP
                 exec $MASTER leaves $APP
                 exec $MASTER forwards sh -c 'trap ": >saved; exit" TERM; (: >ready; exec sleep 600) & wait'
                 $MASTER forwards $APP; true
-                """);
-    }
+                """),
 
-    @TestFactory
-    Stream<DynamicTest> pipes() throws Exception {
-        return allSave(ofHours(1), """
+        PIPES(ofHours(1), """
                 $APP | up tee log
                 SAVE_SECONDS=10 $APP | up cat
                 $APP 2>&1 | up logger --no-act --socket-errors=off
@@ -87,27 +91,12 @@ class TerminationTest {
                 mkfifo pipe; $APP >pipe & up cat <pipe
                 mkfifo pipe; SAVE_SECONDS=10 $APP >pipe & exec $HELPER <pipe
                 mkfifo pipe; LAST_BYTES=500000 $APP >pipe & exec $HELPER <pipe
-                mkfifo pipe; trap 'kill $p; wait $p' TERM; ($APP >pipe & { : >first; exec cat; } <pipe) & p=$!; await first; idle
                 mkfifo pipe; sh -c '$APP; true' >pipe & up cat <pipe
                 exec bash -c '{ : >up; while read -r _; do :; done; } < <($APP)'
                 bash -c '{ : >up; while read -r _; do :; done; } < <($APP)'; true
-                """);
-    }
+                """),
 
-    /** At one pipeful for each look, this would take five minutes. */
-    @Test
-    void aLoudAppIsNotSlowedOnceItsReaderHasGone() throws Exception {
-        stop(ofSeconds(60), List.of("mkfifo pipe; LAST_BYTES=4000000 LAST_WRITES=100 $APP >pipe & exec $HELPER <pipe"));
-        assertThat(hasSaved(0)).isTrue();
-        eventually(
-                "the pipe is let go",
-                () -> Thread.getAllStackTraces().keySet().stream()
-                        .noneMatch(thread -> thread.getName().equals("held-pipe")));
-    }
-
-    @TestFactory
-    Stream<DynamicTest> daemons() throws Exception {
-        return allSave(ofHours(1), """
+        DAEMONS(ofHours(1), """
                 ($APP &); up sleep 600
                 ($HELPER &); exec $APP
                 ($APP &); exec $HELPER
@@ -115,17 +104,9 @@ class TerminationTest {
                 trap 'forward $(cat pid); exit' TERM; ($APP &); idle
                 (trap 'forward $(cat pid); exit' TERM; ($APP &); idle); true
                 trap 'sleep 5; kill $(cat pid)' TERM; (SAVE_SECONDS=20 $APP &); idle; kill $!
-                """);
-    }
+                """),
 
-    @TestFactory
-    Stream<DynamicTest> npmAndInits() throws Exception {
-        assumeTrue(System.getenv("LAMPLIGHTER_TEST_REQUIRE_TOOLS") != null
-                || new ProcessBuilder("which", "npm", "tini", "dumb-init", "catatonit")
-                                .start()
-                                .waitFor()
-                        == 0);
-        return allSave(ofHours(1), """
+        NPM_AND_INITS(ofHours(1), """
                 npm_start '$APP; true'
                 npm_start 'exec $APP'
                 npm_start '$APP | (: >up; exec tee log)'
@@ -149,12 +130,9 @@ class TerminationTest {
                 exec $MASTER forwards tini -s -- $APP
                 exec $MASTER forwards dumb-init $APP
                 exec $MASTER forwards catatonit -- $APP
-                """);
-    }
+                """),
 
-    @TestFactory
-    Stream<DynamicTest> parentsThatPassNothingOn() throws Exception {
-        return allSave(ofSeconds(30), """
+        PARENTS_THAT_PASS_NOTHING_ON(ofSeconds(30), """
                 trap : TERM; $APP; true
                 trap '' TERM; $APP; true
                 trap : TERM; $APP | up cat
@@ -165,163 +143,188 @@ class TerminationTest {
                 trap exit TERM; ($APP &); idle
                 trap exit TERM; sidecar sleep 600; ($APP &); idle
                 trap exit TERM; sidecar $HELPER; ($APP &); wait
-                """);
-    }
+                """),
 
-    @TestFactory
-    Stream<DynamicTest> trapsBehindAForegroundJob() throws Exception {
-        return allSave(ofSeconds(30), """
+        TRAPS_BEHIND_A_FOREGROUND_JOB(ofSeconds(30), """
                 $APP dies & p=$!; trap 'forward $p; wait $p' TERM; $HELPER
                 env --default-signal=INT $APP & p=$!; trap 'forward $p; wait $p' TERM; $HELPER | cat
                 sh -c '$APP; true' & trap 'forward $(cat pid); await saved' TERM; $HELPER
                 ($APP &); trap 'forward $(cat pid)' TERM; $HELPER
                 $APP & trap : TERM; $HELPER
                 trap : TERM; $APP | $HELPER
-                """);
-    }
+                """),
 
-    /** The master is signalled after 20 s and takes 11 s, which is over half of its third. */
-    @Test
-    void aMasterThatIsSignalledLateHasItsTimeToPassItOn() throws Exception {
-        stop(ofSeconds(60), List.of("trap exit TERM; (FORWARD_SECONDS=11 $MASTER forwards $APP dies &); idle"));
-        eventually("the master is signalled", PATIENCE, () -> Files.exists(folder.resolve("app0/forwarding")));
-        assertThat(hasSaved(0)).isTrue();
-    }
-
-    @TestFactory
-    Stream<DynamicTest> foregroundJobsThatStay() throws Exception {
-        return allSave(ofSeconds(10), """
+        FOREGROUND_JOBS_THAT_STAY(ofSeconds(10), """
                 SAVE_SECONDS=0 $APP & trap : TERM; (trap : TERM; : >up; while :; do sleep 1; done)
                 $APP dies & p=$!; trap 'kill $p; wait $p' TERM; (trap : TERM; : >up; await asked)
                 $APP dies | (: >first; exec cat) & await first; trap 'kill $(cat pid); wait' TERM; (trap : TERM; : >up; await asked)
                 SAVE_SECONDS=1 $APP | (: >first; exec cat) & await first; trap : TERM; (trap : TERM; : >up; await asked)
-                """);
-    }
+                """),
 
-    /** They save in no time, so the timeout can be short. */
-    @TestFactory
-    Stream<DynamicTest> readersWhoseWriterStays() throws Exception {
-        return allSave(ofSeconds(10), """
+        /** They save in no time, so the timeout can be short. */
+        READERS_WHOSE_WRITER_STAYS(ofSeconds(10), """
                 (trap '' TERM; up sleep 600) | (trap ': >saved' TERM; sleep 600 & : >ready; wait)
                 mkfifo pipe; up cat <pipe & exec >pipe; trap 'wait; : >saved' TERM; : >ready; wait
-                """);
-    }
+                """),
 
-    /** Docker would kill these at the timeout. Here the rest of the script is asked then. */
-    @TestFactory
-    Stream<DynamicTest> scriptsThatNeedOvertime() throws Exception {
-        return allSave(ofSeconds(15), """
+        /** Docker would kill these at the timeout. Here the rest of the script is asked then. */
+        SCRIPTS_THAT_NEED_OVERTIME(ofSeconds(15), """
                 trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; (up sleep 600)
                 trap 'forward $p; wait $p; exit' TERM; $APP & p=$!; up sleep 600 | cat
                 trap exit TERM; $APP & idle
+                mkfifo pipe; trap 'kill $p; wait $p' TERM; ($APP >pipe & { : >first; exec cat; } <pipe) & p=$!; await first; idle
+                sidecar $HELPER; trap 'sleep 2; flock -n sidecar true || : >saved; exit' TERM; : >ready; wait
                 trap : TERM; : >ready; (up sleep 600); : >saved
                 trap 'forward $(cat pid); await saved' TERM; (setsid $APP &); (up sleep 600)
                 trap 'forward $(cat pid); wait' TERM; ($APP &); idle
-                """);
-    }
+                """),
 
-    /** Each takes over a third of the timeout, and needs all that is beneath it to be left alone meanwhile. */
-    @TestFactory
-    Stream<DynamicTest> slowWrappers() throws Exception {
-        return allSave(ofSeconds(24), """
+        /** Each takes over a third of the timeout, and needs all that is beneath it to be left alone meanwhile. */
+        SLOW_WRAPPERS(ofSeconds(24), """
                 trap 'sleep 10; kill $p; wait $p' TERM; $APP dies & p=$!; idle
                 (trap 'sleep 10; kill $p; wait $p' TERM; $APP dies & p=$!; idle); true
                 trap 'kill $p; wait $p' TERM; SAVE_SECONDS=12 $APP & p=$!; idle
                 SAVE_SECONDS=12 exec $MASTER forwards $APP
                 trap 'sleep 10; [ -e asked ] || : >saved; kill -9 $p; exit' TERM; $APP & p=$!; idle
                 trap exit TERM; sh -c ': >ready; sleep 12; : >saved'; true
-                """);
-    }
+                """),
 
-    @TestFactory
-    Stream<DynamicTest> scriptsThatPassItOnAndLeave() throws Exception {
-        return allSave(ofHours(1), """
+        SCRIPTS_THAT_PASS_IT_ON_AND_LEAVE(ofHours(1), """
                 trap 'kill $p; await asked' TERM; $APP & p=$!; idle
                 trap 'kill $p' TERM; $APP & p=$!; idle
-                """);
-    }
+                sidecar $HELPER; trap 'kill $p; wait $p' TERM; $APP & p=$!; wait
+                """),
 
-    @TestFactory
-    Stream<DynamicTest> launchersThatReadTheirApp() throws Exception {
-        return allSave(ofHours(1), """
+        LAUNCHERS_THAT_READ_THEIR_APP(ofHours(1), """
                 exec /usr/bin/python3 -c 'import subprocess, sys; subprocess.check_output(sys.argv[1:])' $APP
                 exec $MASTER drops $APP
                 said=$($APP)
                 mkfifo pipe; $APP >pipe & up cat pipe
                 mkfifo pipe; cat pipe & exec $APP >pipe
-                """);
-    }
+                """),
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G410-kept-handler-gets-a-second-sigterm.md", withExceptions = Gap.class)
-    void anAppThatKeepsItsHandlerAndOutlivesAProgramThatPassedItOnGetsOneSignal() throws Exception {
-        stop(ofHours(1), List.of("SAVE_SECONDS=25 exec $MASTER deserts $APP"));
-        if (!hasSaved(0)) {
-            throw new Gap();
+        /** At one pipeful for each look, this would take five minutes. */
+        A_LOUD_APP(ofSeconds(60), "mkfifo pipe; LAST_BYTES=4000000 LAST_WRITES=100 $APP >pipe & exec $HELPER <pipe"),
+
+        /** These are lost under Docker too. */
+        GAPS(ofHours(1), String.join("\n", DESERTER, SIDECAR, SOCKET_READER));
+
+        final Duration timeout;
+        final String text;
+
+        Table(Duration timeout, String text) {
+            this.timeout = timeout;
+            this.text = text;
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G412-sidecar-stops-before-its-app.md", withExceptions = Gap.class)
-    void aSidecarWithAHandlerLastsUntilItsAppIsAsked() throws Exception {
-        stop(ofHours(1), List.of("sidecar $HELPER; await up; $MASTER waits $APP; true"));
-        if (!hasSaved(0)) {
-            throw new Gap();
+    private static final String DESERTER = "SAVE_SECONDS=25 exec $MASTER deserts $APP";
+    private static final String SIDECAR = "sidecar $HELPER; await up; $MASTER waits $APP; true";
+    private static final String SOCKET_READER = "THROUGH_SOCKET=1 exec $MASTER drops $APP";
+
+    /** By line. */
+    private final Map<String, Integer> runs = new HashMap<>();
+
+    private Path folder;
+    private GuardFixture fixture;
+
+    @BeforeAll
+    void stopAll(@TempDir Path temporary) throws Exception {
+        folder = temporary;
+        try (var programs = getClass().getResourceAsStream("stopping.py")) {
+            Files.copy(programs, folder.resolve("stopping.py"));
+        }
+        fixture = GuardFixture.ofCommand(folder, WORDS);
+        fixture.lease(ofHours(1));
+        boolean hasTools = System.getenv("LAMPLIGHTER_TEST_REQUIRE_TOOLS") != null
+                || new ProcessBuilder("which", "npm", "tini", "dumb-init", "catatonit")
+                                .start()
+                                .waitFor()
+                        == 0;
+        for (Table table : Arrays.stream(Table.values())
+                .sorted(Comparator.comparing(one -> one.timeout.toHours()))
+                .toList()) {
+            if (hasTools || table != Table.NPM_AND_INITS) {
+                stop(table);
+            }
         }
     }
 
-    /** As one in Node does, whose pipes are socket pairs. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G627-launcher-that-reads-its-app-dies-first.md", withExceptions = Gap.class)
-    void anAppSavesThoughTheLauncherThatReadsItFromASocketExitsAtOnce() throws Exception {
-        stop(ofHours(1), List.of("THROUGH_SOCKET=1 exec $MASTER drops $APP"));
-        if (!hasSaved(0)) {
-            throw new Gap();
-        }
-    }
-
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
-    }
-
-    @AfterEach
+    @AfterAll
     void close() {
         if (fixture != null) {
             fixture.close();
         }
     }
 
-    private Stream<DynamicTest> allSave(Duration timeout, String table) throws Exception {
-        List<String> lines = table.lines().toList();
-        stop(timeout, lines);
-        return IntStream.range(0, lines.size())
-                .mapToObj(run -> dynamicTest(
-                        lines.get(run),
-                        () -> assertThat(hasSaved(run)).as(lines.get(run)).isTrue()));
+    @TestFactory
+    Stream<DynamicTest> allSave() {
+        return Stream.of(Table.values())
+                .filter(table -> table != Table.GAPS)
+                .flatMap(table -> table.text.lines())
+                .map(line -> dynamicTest(
+                        line, () -> assertThat(hasSaved(line)).as(line).isTrue()));
     }
 
-    private void stop(Duration timeout, List<String> lines) throws Exception {
-        try (var programs = getClass().getResourceAsStream("stopping.py")) {
-            Files.copy(programs, folder.resolve("stopping.py"));
+    @Test
+    void noPipeStaysHeld() throws Exception {
+        eventually("all are gone", PATIENCE, () -> fixture.gone.size() == runs.size());
+        eventually(
+                "the pipes are let go",
+                () -> Thread.getAllStackTraces().keySet().stream()
+                        .noneMatch(thread -> thread.getName().equals("held-pipe")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G410-kept-handler-gets-a-second-sigterm.md", withExceptions = Gap.class)
+    void anAppThatKeepsItsHandlerAndOutlivesAProgramThatPassedItOnGetsOneSignal() throws Exception {
+        mustSave(DESERTER);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G412-sidecar-stops-before-its-app.md", withExceptions = Gap.class)
+    void aSidecarWithAHandlerLastsUntilItsAppIsAsked() throws Exception {
+        mustSave(SIDECAR);
+    }
+
+    /** As one in Node does, whose pipes are socket pairs. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/G627-launcher-that-reads-its-app-dies-first.md", withExceptions = Gap.class)
+    void anAppSavesThoughTheLauncherThatReadsItFromASocketExitsAtOnce() throws Exception {
+        mustSave(SOCKET_READER);
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    private void mustSave(String line) throws Exception {
+        if (!hasSaved(line)) {
+            throw new Gap();
         }
-        fixture = GuardFixture.ofCommand(folder, WORDS, timeout);
-        fixture.lease(ofHours(1));
-        for (int run = 0; run < lines.size(); run++) {
-            String line = lines.get(run);
+    }
+
+    private void stop(Table table) throws Exception {
+        int first = runs.size();
+        var spec = new RunSpec(1, null, null, List.of(), Map.of(), Limits.NONE, table.timeout.toMillis());
+        for (String line : table.text.lines().toList()) {
+            int run = runs.size();
+            assertThat(runs.put(line, run)).as(line).isNull();
             Path own = Files.createDirectory(folder.resolve("app" + run));
             Files.writeString(own.resolve("line"), line);
-            fixture.start(run, "app" + run);
+            fixture.start(run, "app" + run, spec);
             eventually("the app runs: " + line, () -> Files.exists(own.resolve("ready")));
             if (line.matches(".*\\b(up|idle|HELPER|MASTER)\\b.*")) {
                 eventually("the rest runs: " + line, () -> Files.exists(own.resolve("up")));
             }
         }
-        fixture.tell(guard -> IntStream.range(0, lines.size()).forEach(guard::stop));
+        fixture.tell(guard -> IntStream.range(first, runs.size()).forEach(guard::stop));
     }
 
-    private boolean hasSaved(int run) throws Exception {
-        eventually(
-                "it is gone: " + fixture.lines("app" + run + "/line"), PATIENCE, () -> fixture.gone.containsKey(run));
+    private boolean hasSaved(String line) throws Exception {
+        Integer run = runs.get(line);
+        assumeTrue(run != null, "its tools are not installed");
+        eventually("it is gone: " + line, PATIENCE, () -> fixture.gone.containsKey(run));
         return Files.exists(folder.resolve("app" + run + "/saved"));
     }
 }

@@ -99,6 +99,10 @@ public record Definition(
         return key("idle-timeout").map(Quantities::duration);
     }
 
+    public Optional<Duration> stopTimeout() {
+        return key("stop-timeout").map(Quantities::duration);
+    }
+
     public Optional<Boolean> alwaysOn() {
         return key("always-on").map("on"::equals);
     }
