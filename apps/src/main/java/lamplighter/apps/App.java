@@ -398,6 +398,11 @@ final class App {
         hasLeft = true;
     }
 
+    /** Undoes {@link #leave}, since its move is off. */
+    void stay() {
+        hasLeft = false;
+    }
+
     void stop() {
         if (phase instanceof Phase.Awake awake) {
             awake.run().stop();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
@@ -35,6 +36,8 @@ final class BoxContext {
 
     /** Of apps that are here, were, or may come. The one that was asked for last comes last. */
     private final SequencedMap<AppId, Footprint> footprints = new LinkedHashMap<>(16, 0.75f, true);
+
+    volatile Duration longestStopTimeout = Duration.ZERO;
 
     BoxContext(AppHost host, AppTimeouts timeouts) {
         this.host = host;
@@ -92,5 +95,9 @@ final class BoxContext {
                 .map(label -> "it requires the label %s, which box %s lacks".formatted(label, box.box()))
                 .orElse("it may run only in pool %s, and box %s is in %s"
                         .formatted(String.join(" or ", constraint.pools()), box.box(), box.pool()));
+    }
+
+    void noteStopTimeout(Duration timeout) {
+        longestStopTimeout = Spans.max(longestStopTimeout, timeout);
     }
 }

@@ -57,6 +57,11 @@ final class SlotApps {
 
     private final Set<AppRequest> held = new LinkedHashSet<>();
     private @Nullable QuietMoment handover;
+
+    /** The apps that a handover stops ahead of the others, and the wait that holds their requests until it is over. */
+    private final Map<AppTenure, App> stoppedFirst = new LinkedHashMap<>();
+
+    private @Nullable QuietMoment slowAppsWait;
     private Timer headStart = Timer.NONE;
     private boolean leaving;
     private volatile int awake;
@@ -174,6 +179,7 @@ final class SlotApps {
     private void forget(AppTenure app, AppUsage usage) {
         usage.app.leave();
         apps.remove(app);
+        stoppedFirst.remove(app);
     }
 
     void wake(AppTenure tenureOfApp, Want reason, int perMinute) {
@@ -222,16 +228,12 @@ final class SlotApps {
             quiet.accept(false);
             return;
         }
-        Runnable begin = () -> {
+        Runnable awaitAll = () -> {
             handover = newWait(
                     _ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
-            handover.await(found -> {
-                if (!found) {
-                    cancelQuiet();
-                }
-                quiet.accept(found);
-            });
+            awaitOrCancel(handover, quiet);
         };
+        Runnable begin = unreachable ? awaitAll : () -> stopSlowAppsFirst(urgent, quiet, awaitAll);
         Preparer preparer = box.host.preparer();
         // An app that fails here must not go on failing for the sake of a quicker start elsewhere.
         if (preparer == null || unreachable || apps.values().stream().anyMatch(usage -> usage.app.trouble() != null)) {
@@ -239,6 +241,69 @@ final class SlotApps {
         } else {
             headStart = scheduler.after(preparer.headStart(), begin);
         }
+    }
+
+    private void awaitOrCancel(QuietMoment wait, Consumer<Boolean> quiet) {
+        wait.await(found -> {
+            if (!found) {
+                cancelQuiet();
+            }
+            quiet.accept(found);
+        });
+    }
+
+    /**
+     * A slot leaves only once all its apps have stopped. So those that may take longer than the box allows others stop first, while
+     * their neighbours serve (rule 14).
+     */
+    private void stopSlowAppsFirst(boolean urgent, Consumer<Boolean> quiet, Runnable then) {
+        apps.forEach((app, usage) -> {
+            if (usage.app.isAwake() && stopTimeoutOf(usage.app).compareTo(timeouts.stop()) > 0) {
+                stoppedFirst.put(app, usage.app);
+            }
+        });
+        if (stoppedFirst.isEmpty()) {
+            then.run();
+            return;
+        }
+        if (!urgent && inFlight(_ -> true).stream().anyMatch(one -> one.isLasting(scheduler.now(), timeouts.drain()))) {
+            cancelQuiet();
+            quiet.accept(false);
+            return;
+        }
+        QuietMoment wait = newWait(this::isOfAnAppStoppedFirst, urgent, timeouts.drain());
+        slowAppsWait = wait;
+        awaitOrCancel(wait, found -> {
+            if (found) {
+                stoppedFirst.values().forEach(App::leave);
+                awaitSlowApps(wait, then);
+            } else {
+                quiet.accept(false);
+            }
+        });
+    }
+
+    private boolean isOfAnAppStoppedFirst(AppRequest request) {
+        return stoppedFirst.containsKey(request.tenure());
+    }
+
+    private void awaitSlowApps(QuietMoment wait, Runnable then) {
+        // One that waits for the app's next run would start it again.
+        turnAwayUnseen(request -> isOfAnAppStoppedFirst(request) && !held.contains(request), Refusal.MOVING);
+        if (cutOverdue(wait, this::isOfAnAppStoppedFirst)) {
+            stoppedFirst.values().forEach(App::stop);
+        }
+        if (stoppedFirst.values().stream().anyMatch(App::isAwake)) {
+            headStart = scheduler.after(CUT_TICK, () -> awaitSlowApps(wait, then));
+        } else {
+            then.run();
+        }
+    }
+
+    private Duration stopTimeoutOf(App app) {
+        return app.phase() instanceof Phase.Awake phase
+                ? phase.run().definition().stopTimeout().orElse(timeouts.stop())
+                : Duration.ZERO;
     }
 
     void awaitLull(AppTenure app, boolean urgent, Consumer<Boolean> quiet) {
@@ -263,6 +328,12 @@ final class SlotApps {
 
     void cancelQuiet() {
         headStart.cancel();
+        stoppedFirst.values().forEach(App::stay);
+        stoppedFirst.clear();
+        if (slowAppsWait != null) {
+            endWait(slowAppsWait);
+            slowAppsWait = null;
+        }
         if (handover != null) {
             endWait(handover);
             handover = null;
@@ -386,6 +457,7 @@ final class SlotApps {
     private void leave() {
         apps.values().forEach(usage -> usage.app.leave());
         headStart.cancel();
+        stoppedFirst.clear();
         waits.forEach(QuietMoment::cancel);
         turnAwayUnseen(_ -> true, Refusal.MOVING);
     }
@@ -451,6 +523,7 @@ final class SlotApps {
     private void review() {
         awake = (int)
                 apps.values().stream().filter(usage -> usage.app.isAwake()).count();
+        apps.values().forEach(usage -> box.noteStopTimeout(stopTimeoutOf(usage.app)));
         if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
             vacated.complete(null);
         }

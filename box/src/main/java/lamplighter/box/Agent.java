@@ -29,6 +29,7 @@ import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Roster;
@@ -215,13 +216,19 @@ public final class Agent implements AutoCloseable {
     /** Hands every app over and leaves the fleet. Completes with false if that did not finish. */
     public CompletableFuture<Boolean> drain() {
         leaving = true;
-        Duration limit = DRAIN_ALLOWANCE
-                .plus(settings.timeouts().drain().multipliedBy(2))
-                .plus(settings.timeouts().stop());
+        Duration limit = DRAIN_ALLOWANCE.plus(timeToStop(settings.timeouts().stop()));
+        var left = node.<Boolean>start(done -> box.drain(() -> done.accept(box.drainFinished())));
+        // Asked only then, since an app with a timeout of its own may wake while the box awaits its turn.
+        CompletableFuture.delayedExecutor(limit.toMillis(), MILLISECONDS).execute(() -> {
+            Duration longest = apps.longestStopTimeout();
+            Duration more = longest.compareTo(settings.timeouts().stop()) > 0 ? timeToStop(longest) : Duration.ZERO;
+            var _ = left.completeOnTimeout(false, more.toMillis(), MILLISECONDS);
+        });
+        return left.thenCompose(finished -> drainConnections().thenApply(_ -> finished));
+    }
 
-        return node.<Boolean>start(done -> box.drain(() -> done.accept(box.drainFinished())))
-                .completeOnTimeout(false, limit.toMillis(), MILLISECONDS)
-                .thenCompose(left -> drainConnections().thenApply(_ -> left));
+    private Duration timeToStop(Duration stopTimeout) {
+        return settings.timeouts().drain().multipliedBy(2).plus(StopTimeout.longestStop(stopTimeout));
     }
 
     CompletableFuture<Void> drainConnections() {

@@ -146,7 +146,7 @@ final class AppOptions {
             names = "--stop-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
-            description = "How long an app may take to exit when asked, before it is killed (default: 3s).")
+            description = "How long an app may take to exit when asked, unless its definition says (default: 3s).")
     private Duration stopTimeout = AppTimeouts.DEFAULT.stop();
 
     AppTimeouts timeouts() {

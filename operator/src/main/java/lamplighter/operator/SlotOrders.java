@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -20,6 +22,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.BindingEdit;
 import lamplighter.protocol.state.binding.DefinitionEdit;
@@ -50,6 +53,9 @@ final class SlotOrders {
     /** Longer than one turn of the boxes. Another operator is then taking every turn between them, and is asked for a gap. */
     private static final Duration ASK_AFTER = Duration.ofSeconds(5);
 
+    /** For the definition of an app whose order is late. */
+    private static final Duration LONGEST_READ = Duration.ofSeconds(2);
+
     /** More wait for these, so that the binding stays small. */
     private static final int MOST_IN_BINDING = 256;
 
@@ -67,6 +73,7 @@ final class SlotOrders {
         LocalTick touchAt;
 
         boolean wasPlaced;
+        Scheduler.Timer late = Scheduler.Timer.NONE;
 
         Request(
                 Order order,
@@ -89,7 +96,7 @@ final class SlotOrders {
     private Duration pause = FIRST_PAUSE;
     private LocalTick waitingSince;
     private String obstacle = "";
-    private @Nullable Owner lastOwner;
+    private @Nullable Binding lastRead;
     private @Nullable Owner sealed;
 
     SlotOrders(Context context, Orders orders, int slot) {
@@ -107,15 +114,46 @@ final class SlotOrders {
             @Nullable Drafting drafting) {
         var request = new Request(order, wasDoneBefore, isStillDue, drafting);
         requests.add(request);
-        Scheduler.Timer late = context.after(
-                limit,
-                () -> request.result.completeExceptionally(OperatorException.unavailable(
-                        "the owner of slot %d has not answered in time%s; see 'lamplighter status', and try again"
-                                .formatted(slot, obstacle))));
+        request.late = context.after(limit, () -> allowForAStop(request));
         if (nextRound != null) {
             roundAfter(Duration.ZERO);
         }
-        return request.result.whenComplete((_, _) -> late.cancel());
+        return request.result.whenComplete((_, _) -> request.late.cancel());
+    }
+
+    /** An app with a stop timeout of its own may need all of that beyond the limit. A deploy's limit is its caller's choice. */
+    private void allowForAStop(Request request) {
+        Binding binding = lastRead;
+        AppId app = switch (request.order) {
+            case Order.HandOver order -> order.app();
+            case Order.Restart order when order.lull() == null -> order.app();
+            case Order.Define order -> order.app();
+            case Order.Stop order -> order.app();
+            case Order.Drop order -> order.app();
+            default -> null;
+        };
+        if (app == null || binding == null || !request.wasPlaced) {
+            giveUp(request);
+            return;
+        }
+        request.late = context.after(LONGEST_READ, () -> giveUp(request));
+        var _ = Session.once(context, own -> own.slots().stateOf(app, binding)).thenAccept(state -> {
+            request.late.cancel();
+            Duration timeout = Stream.of(
+                            state.versions().current(), state.versions().earlier())
+                    .filter(Objects::nonNull)
+                    .flatMap(version -> version.stopTimeout().stream())
+                    .reduce(Duration.ZERO, Spans::max);
+            if (!request.result.isDone()) {
+                request.late = context.after(StopTimeout.longestStop(timeout), () -> giveUp(request));
+            }
+        });
+    }
+
+    private void giveUp(Request request) {
+        request.result.completeExceptionally(OperatorException.unavailable(
+                "the owner of slot %d has not answered in time%s; see 'lamplighter status', and try again"
+                        .formatted(slot, obstacle)));
     }
 
     private void roundAfter(Duration delay) {
@@ -154,7 +192,7 @@ final class SlotOrders {
                         return completedFuture(false);
                     }
                     Binding binding = stored.get().binding();
-                    lastOwner = binding.owner();
+                    lastRead = binding;
                     List<Request> unplaced = these.stream()
                             .filter(request -> !review(session, request, binding))
                             .toList();
@@ -166,7 +204,7 @@ final class SlotOrders {
 
     /** A box stays a member after its seal for as long as no other runs. */
     private CompletableFuture<Void> lookForSeal(Session session) {
-        Owner owner = lastOwner;
+        Owner owner = lastRead == null ? null : lastRead.owner();
         return owner == null
                 ? Futures.done()
                 : new Beats(session)

@@ -88,7 +88,8 @@ final class InProcessLauncher implements Launcher {
             traffic.execute(() -> listener.gone(run, Ending.unavailable(requireNonNull(e.getMessage()))));
             return OptionalInt.of(run);
         }
-        var embedded = new EmbeddedRun(ownership, stopTimeout);
+        var embedded =
+                new EmbeddedRun(ownership, tenure.definition().stopTimeout().orElse(stopTimeout));
         runs.put(run, embedded);
         opening.run();
         if (closed) { // After the put, so that either this or closeAll finds the other.

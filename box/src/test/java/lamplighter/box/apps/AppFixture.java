@@ -214,7 +214,7 @@ public final class AppFixture implements Launcher, AutoCloseable {
                 hangTimeout,
                 traffic,
                 new AppLog(metrics));
-        apps = new HostedApps(host, new AppTimeouts(LONG, LONG, drainTimeout, LONG), AppGuard.NONE);
+        apps = new HostedApps(host, new AppTimeouts(LONG, LONG, drainTimeout, Duration.ofSeconds(3)), AppGuard.NONE);
         port = Relay.toApps(group, Limits.BOX, new RequestGate(tenure::gate, apps, metrics, maxRequests, drainTimeout))
                 .listen(loopback())
                 .getPort();

@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
@@ -124,6 +125,11 @@ public final class AppDefinitions {
     }
 
     private SortedMap<String, String> sealed(Map<String, String> keys, Roster roster, AppId app) {
+        keys.forEach((key, value) -> {
+            if (DefinitionKeys.needsFormat4(key) && !value.isEmpty()) {
+                FormatCheck.requireNewest(roster, key);
+            }
+        });
         var sealed = new TreeMap<>(keys);
         sealed.replaceAll((key, value) -> key.startsWith(DefinitionKeys.SECRET) && !value.isEmpty()
                 ? sealer.seal(roster, app, key.substring(DefinitionKeys.SECRET.length()), value)

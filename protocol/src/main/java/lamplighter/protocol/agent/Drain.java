@@ -20,7 +20,7 @@ final class Drain {
     /** It waits this long for the roster to name other heirs, and as long for a lapse to end. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
 
-    /** It waits this long for its turn, which leaves time to hand over within the unit's 150 s. */
+    /** It waits this long for its turn, and its agent allows for that. */
     private static final Duration LONGEST_QUEUE = Duration.ofMinutes(2);
 
     private static final Duration TICK = Duration.ofMillis(20);

@@ -66,6 +66,11 @@ public final class DefinitionKeys {
         return places(key) || List.of("always-on", "schedule", "idle-timeout").contains(key);
     }
 
+    /** Whether a box of format 3 would ignore it. */
+    public static boolean needsFormat4(String key) {
+        return List.of("stop-timeout").contains(key);
+    }
+
     /** With one stand-in for every secret that is set. */
     public static Map<String, String> withSecretsHidden(Map<String, String> keys) {
         var hidden = new LinkedHashMap<>(keys);
@@ -127,6 +132,7 @@ public final class DefinitionKeys {
             case "cpu" -> DefinitionKeys::checkCores;
             case "idle-timeout" ->
                 time -> require(Quantities.duration(time).compareTo(Duration.ZERO) > 0, "it must be above 0");
+            case "stop-timeout" -> DefinitionKeys::checkStopTimeout;
             case "always-on", "keep-alive" ->
                 word -> expect(word.equals("on") || word.equals("off"), word, "on or off");
             case "schedule" -> Schedule::parse;
@@ -136,7 +142,7 @@ public final class DefinitionKeys {
             default ->
                 throw new IllegalArgumentException(
                         "there is no such key. Use image, command, env.NAME, secret.NAME,"
-                                + " memory, cpu, idle-timeout, always-on, schedule, ready-path, pools, require.LABEL, prefer or keep-alive");
+                                + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, ready-path, pools, require.LABEL, prefer or keep-alive");
         };
         if (!prefix.equals(VARIABLE) && !prefix.equals(SECRET) && !key.equals("command")) {
             require(value.length() <= LONGEST_SETTING, "its value has over " + LONGEST_SETTING + " characters");
@@ -171,6 +177,14 @@ public final class DefinitionKeys {
     private static void checkMemory(String size) {
         long bytes = Quantities.size(size);
         expect(bytes >= LEAST_MEMORY && bytes <= MOST_MEMORY, size, "from 16MiB to 64TiB");
+    }
+
+    private static void checkStopTimeout(String time) {
+        Duration timeout = Quantities.duration(time);
+        expect(
+                timeout.isPositive() && timeout.compareTo(StopTimeout.LONGEST) <= 0,
+                time,
+                "above 0 and at most " + Quantities.format(StopTimeout.LONGEST));
     }
 
     private static void checkCores(String cores) {
