@@ -68,6 +68,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [A deadline is never brought forward](late-guard.md)
 - [The kernel stops apps](cgroups.md)
 - [Who gets SIGTERM, and when](stopping.md)
+- [Stopping as Docker does, and then some](stopping-as-docker-does.md)
 - [Keeping apps apart and below the guard](isolation.md)
 - [Containers without a script](containers.md)
 - [Measuring the machine, and keeping the box's own share of it](measuring-the-machine.md)
@@ -82,6 +83,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 
 - [The edge's proxy](edge-proxy.md)
 - [The request path in 0.6.0](request-path.md)
+- [Standing in for a client that has left](standing-in.md)
 - [Requests that end before their app is done](unfinished-requests.md)
 - [Holding a silent box's requests](holding-requests.md)
 - [One connection to the app for each request](one-connection-per-request.md)

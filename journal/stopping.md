@@ -1,5 +1,7 @@
 # Who gets SIGTERM, and when
 
+This is the rule up to 0.6.1. It now applies only [where Docker would kill](stopping-as-docker-does.md).
+
 An app must get one SIGTERM, while its log reader and its sidecars still live. Three bugs broke that: [G213](bugs/G213-tini-doubles-the-sigterm.md), [G390](bugs/G390-piped-app-loses-its-last-commit.md)
 and [G392](bugs/G392-daemon-gets-two-sigterms.md). A first rule mended one start script and broke two others. So this time the scripts came first: 62 of them, in `TerminationTest`.
 Under the rule before, 17 lost their last commit. None does now.

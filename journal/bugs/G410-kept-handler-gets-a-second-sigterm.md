@@ -1,8 +1,10 @@
-# G410: an app that keeps its handler gets a second SIGTERM (open)
+# G410: an app that keeps its handler gets a second SIGTERM (narrowed)
 
 **Found by** [the table of start scripts](../stopping.md). It is what remains of G92, G213 and G392. 0.6.0 sent the second signal at once.
 
-**How it shows.** A wrapper passes the signal on. The app keeps its handler, which exits at a repeat. If it outlives the wrapper, or saves for over a third of the timeout, the guard signals it too, and its last commit is lost.
+**Fixed as far as Docker goes,** by [leaving the whole timeout to the wrapper](../stopping-as-docker-does.md), and also for a script that passes the signal on and exits. What is left is a program that does so.
+
+**How it showed.** A wrapper passes the signal on. The app keeps its handler, which exits at a repeat. If it outlives the wrapper, or saves for over a third of the timeout, the guard signals it too, and its last commit is lost.
 
 **Cause.** `/proc` shows the same for that app as for one whose wrapper passed nothing on, and which needs the guard's signal.
 
@@ -12,4 +14,4 @@
 
 **Left to try.** The `signal_deliver` tracepoint.
 
-**Test.** `TerminationTest.anAppThatKeepsItsHandlerAndOutlivesItsScriptGetsOneSignal`, expected to fail.
+**Test.** `TerminationTest.anAppThatKeepsItsHandlerAndOutlivesAProgramThatPassedItOnGetsOneSignal`, expected to fail. The tables `SLOW_WRAPPERS` and `SCRIPTS_THAT_PASS_IT_ON_AND_LEAVE` have the rest.

@@ -2,7 +2,7 @@
 
 **Found by** attempts to break [the rule for SIGTERM](../stopping.md). It came with the wait of G92, so 0.6.0 does not have it. The fixes of G213 and G392 bring it to a wrapped init and to a daemon.
 
-**How it shows.** Beneath a wrapper that passes nothing on, an app waits a third of the timeout for its signal. If it exits meanwhile for want of its sidecar, it saves nothing.
+**How it shows.** Beneath a wrapper that passes nothing on, an app waits for its signal: a third of the timeout then, and [all of it now](../stopping-as-docker-does.md). If it exits meanwhile for want of its sidecar, it saves nothing.
 A wrapped script that ends in `sleep infinity & wait` likewise ended without running its trap.
 
 **Cause.** The sidecar has nobody to wait for, and is signalled at once.
@@ -24,4 +24,4 @@ A wrapped script that ends in `sleep infinity & wait` likewise ended without run
 The three contradict each other, and the trees look alike before the first signal, to a tracer too. 0.6.0 gave up the third, and this rule gives up the first.
 [Signalling all at once under a tracer](../stopping.md#tracing-undone) saved the first and lost the third, which is now a line of `scriptsAndMasters`.
 
-**Tests.** `TerminationTest.parentsThatPassNothingOn`. `aSidecarWithAHandlerLastsUntilItsAppIsAsked` is expected to fail.
+**Tests.** The table `PARENTS_THAT_PASS_NOTHING_ON` of `TerminationTest`. `aSidecarWithAHandlerLastsUntilItsAppIsAsked` is expected to fail.

@@ -1,4 +1,4 @@
-# G588: a WebSocket loses its client's last messages (open)
+# G588: a WebSocket loses its client's last messages
 
 **Found by** an independent test of clients. 0.6.0 has it too.
 
@@ -10,6 +10,6 @@
 An independent test had 150 visitors a second each send a message to a feed that never reads, and leave. 3,482 of 7,498 WebSockets and 46 of 99 pages then got 503 or waited, which is worse.
 An upgrade in place still lost the messages, and so did a long backlog in the edge's kernel.
 
-**Left to try.** Have such tunnels give way to live visitors, and count them in a node's drain.
+**Fix.** Such a tunnel is a [delivery](../standing-in.md). It gives up its place at once, and joins a small pool in which the app with the most loses its oldest. A drain and an upgrade in place wait for it.
 
-**Test.** `ChangesInPlaceTest.anAppThatIsBehindGetsAWebSocketsLastMessage`, expected to fail. The script is `websocket-loses-its-last-messages`.
+**Test.** `ChangesInPlaceTest.anAppThatIsBehindGetsAWebSocketsLastMessage` and `LastMessagesTest`. The script is `websocket-loses-its-last-messages`.

@@ -12,8 +12,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.runner.run.Ending;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -156,6 +160,45 @@ class QuietMomentTest {
 
         assertThat(quiet.get()).isTrue();
         assertThat(young.get().body()).endsWith("done\n\n");
+    }
+
+    @Test
+    void anAppWithALongStopTimeoutStopsWhileItsNeighboursStillServe() throws Exception {
+        var slow = wakeSlowAppAndNeighbour();
+
+        var quiet = awaitQuiet(true);
+
+        eventually("it is asked to stop", () -> slow.askedToStop);
+        assertStillWaiting(quiet, ofSeconds(1));
+        assertThat(fixture.get("neighbour").get().statusCode()).isEqualTo(200);
+        assertThat(refusal(fixture.get("slow"))).isEqualTo("moving");
+        slow.end(Ending.other("stopped"));
+        assertThat(quiet.get()).isTrue();
+        assertStillWaiting(fixture.getAsAnEdge("slow", "/"), ofMillis(1500));
+        assertThat(fixture.runs).hasSize(2);
+    }
+
+    @Test
+    void andComesBackIfTheHandoverIsCalledOff() throws Exception {
+        var slow = wakeSlowAppAndNeighbour();
+        var _ = awaitQuiet(true);
+        eventually("it is asked to stop", () -> slow.askedToStop);
+
+        fixture.apps.cancelQuiet(fixture.tenure);
+        slow.end(Ending.other("stopped"));
+
+        eventually("it runs with no visitor", () -> fixture.runs.size() == 3);
+        assertThat(fixture.getAsAnEdge("slow", "/").get().body()).isEqualTo("run 3");
+    }
+
+    /** Returns the run of the slow one, which is always on. */
+    private AppFixture.FakeRun wakeSlowAppAndNeighbour() throws Exception {
+        fixture.stopsAtOnce = false;
+        fixture.tenure.app("slow").state = new AppTenure.State.Known(
+                null, Definition.NONE.with(1, Map.of("stop-timeout", "1m", "always-on", "on")));
+        fixture.open().get("slow").get();
+        fixture.get("neighbour").get();
+        return fixture.nextRun();
     }
 
     @Test

@@ -125,6 +125,8 @@ class TerminationTest {
                 exec tini -s -g -- sh -c '$APP ignores; true'
                 exec tini -s -- tini -s -- $APP
                 exec dumb-init $APP
+                npm_start '$APP ignores; true' dumb-init
+                npm_start '$APP; true' dumb-init --single-child
                 exec dumb-init sh -c '$APP ignores; true'
                 tini -s -- $APP; true
                 exec $MASTER forwards tini -s -- $APP
