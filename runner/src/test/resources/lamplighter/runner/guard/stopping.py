@@ -56,7 +56,8 @@ def helper() -> None:
 def master(manner: str, *command: str) -> None:
     """Has a pipe to its worker, and at SIGTERM `forwards` it, `waits` or exits.
 
-    One that `leaves` does not read the worker, and one that `drops` it does. One that `deserts` it has passed the signal on.
+    One that `leaves` does not read the worker, and one that `drops` it does.
+    One that `deserts` it has passed the signal on.
     """
 
     def stop(*_: object) -> None:
