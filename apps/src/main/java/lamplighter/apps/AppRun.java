@@ -75,6 +75,11 @@ public interface AppRun {
             return false;
         }
 
+        /** Whether its runs reach nothing outside while their app {@linkplain RunTenure#isRehearsal is a rehearsal's}. Any thread may ask. */
+        default boolean canShutOff() {
+            return false;
+        }
+
         /** How many it will run at once, or 0 if it does not know. */
         default int mostAwake() {
             return 0;

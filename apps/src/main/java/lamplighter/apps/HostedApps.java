@@ -299,6 +299,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public boolean canShutOff() {
+        return host.starter().canShutOff();
+    }
+
+    @Override
     public boolean haveSameSecrets(AppId app, Definition one, Definition other) {
         return host.starter().haveSameSecrets(app, one, other);
     }

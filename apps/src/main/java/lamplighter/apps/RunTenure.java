@@ -64,6 +64,11 @@ public final class RunTenure {
         return firstGeneration;
     }
 
+    /** As {@link AppTenure#isRehearsal}. */
+    public boolean isRehearsal() {
+        return tenure.isRehearsal();
+    }
+
     /** The version that this run is of. */
     public Definition definition() {
         return definition;

@@ -67,7 +67,9 @@ class BackupIT {
     @Test
     void anotherStoreNeedsNoInit() throws IOException {
         try (Cluster other = Cluster.storeOnly(Files.createDirectory(dir.resolve("other")))) {
-            other.ok("restore", backup, "--none-cut-off");
+            assertThat(other.run("restore", backup, "--none-cut-off").err()).contains("still runs", "--rehearsal");
+            other.ok("restore", backup, "--none-cut-off", "--rehearsal");
+            assertThat(other.ok("cluster", "show")).contains("rehearsal");
             other.box("b");
 
             assertThat(other.edge("edge").served(SHOP).path("count").asInt()).isOne();

@@ -61,6 +61,7 @@ class OldBucketIT {
                 cluster.ok(
                         "restore",
                         "--none-cut-off",
+                        "--source-is-gone",
                         BUCKETS.resolve("0.6.0-backup").toAbsolutePath().toString());
             } else {
                 assertThat(cluster.run("status").err()).contains("this bucket is a copy");

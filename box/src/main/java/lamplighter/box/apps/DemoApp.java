@@ -57,7 +57,17 @@ public final class DemoApp implements AppRun {
 
     public static AppHost on(String box, Scheduler traffic, AppMetrics metrics) {
         return new AppHost(
-                (tenure, listener) -> new DemoApp(box, traffic, tenure, listener),
+                new AppRun.Starter() {
+                    @Override
+                    public AppRun start(RunTenure tenure, Listener listener) {
+                        return new DemoApp(box, traffic, tenure, listener);
+                    }
+
+                    @Override
+                    public boolean canShutOff() {
+                        return true; // It connects to nothing.
+                    }
+                },
                 new StartQueue(Machine.BOUNDLESS, traffic),
                 null,
                 AppTimeouts.DEFAULT.start(),

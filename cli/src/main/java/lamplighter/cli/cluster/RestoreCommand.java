@@ -1,9 +1,11 @@
 package lamplighter.cli.cluster;
 
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import lamplighter.cli.common.Words;
 import lamplighter.operator.backup.Archive;
 import lamplighter.operator.backup.LostStateRestore;
+import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.backup.Restore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,7 +16,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Replaces all that the bucket holds with a backup. It needs no 'init'.",
             "It checks the backup, fences every box as 'recover' does, and loads it. Nothing is served meanwhile;"
-                    + " then the boxes rejoin by themselves. If it is interrupted, run it again."
+                    + " then the boxes rejoin by themselves. If it is interrupted, run it again.",
+            "In another bucket than the backup's, it refuses while the backup's fleet runs, and otherwise halts that fleet."
         },
         footer = "%nExample:%n  lamplighter restore /backups/monday --bucket s3://fleet")
 public final class RestoreCommand extends RecoveringCommand {
@@ -26,8 +29,24 @@ public final class RestoreCommand extends RecoveringCommand {
             description = "Only gives the apps whose state is lost the state that the backup has. The fleet runs on.")
     private boolean lostOnly;
 
+    @Option(
+            names = "--rehearsal",
+            description =
+                    "Makes a copy in an empty bucket while the backup's fleet runs on. Its boxes run only containers, which can reach nothing.")
+    private boolean rehearsal;
+
+    @Option(
+            names = "--source-is-gone",
+            description =
+                    "Your word that the backup's fleet has stopped for good, for a restore into another bucket that cannot prove it.")
+    private boolean sourceIsGone;
+
     @Override
     protected int run() {
+        if (Stream.of(lostOnly, rehearsal, sourceIsGone).filter(given -> given).count() > 1) {
+            throw wrongUsage("give only one of --lost-only, --rehearsal and --source-is-gone");
+        }
+        Purpose purpose = rehearsal ? Purpose.REHEARSAL : sourceIsGone ? Purpose.SOURCE_IS_GONE : Purpose.UNSTATED;
         var archive = FolderArchive.open(folder);
         if (lostOnly) {
             return restoreLost(archive);
@@ -35,10 +54,10 @@ public final class RestoreCommand extends RecoveringCommand {
         Restore restore = Restore.of(archive, progress());
         progress().clear();
         prepareBucket();
-        Restore.Result result = await(
-                context -> restore.into(config().bucket(), node().buckets()).run(context, riders(), progress()));
+        Restore.Result result = await(context ->
+                restore.into(config().bucket(), node().buckets(), purpose).run(context, riders(), progress()));
         report(
-                "Restored",
+                rehearsal ? "Made a rehearsal of" : "Restored",
                 result.recovery(),
                 "the backup began at %s, and lacks later commits and changes to hostnames".formatted(result.at())
                         + (result.keys().isEmpty()

@@ -23,8 +23,12 @@ final class ShowClusterCommand extends ReportingCommand {
         var table = new Table()
                 .row(
                         "Cluster",
-                        "%s in %s, format %d"
-                                .formatted(view.id(), location(), view.roster().format()))
+                        "%s in %s, format %d%s"
+                                .formatted(
+                                        view.id(),
+                                        location(),
+                                        roster.format(),
+                                        roster.settings().rehearsal() ? "; a rehearsal, whose apps reach nothing" : ""))
                 .row(
                         "Versions",
                         "epoch %d, catalog %d, generation floor %d"

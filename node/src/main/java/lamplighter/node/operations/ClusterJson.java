@@ -34,6 +34,7 @@ public final class ClusterJson {
                 .put("secret-key", settings.secretKey())
                 .put("slots", view.catalog().slotLimit());
         return json.put("lease_ms", lease.toMillis())
+                .put("rehearsal", settings.rehearsal())
                 .put("epoch", roster.epoch())
                 .put("generation_floor", roster.floor())
                 .put("catalog_version", view.catalog().version());

@@ -127,6 +127,7 @@ public final class Backup {
                                     LongStream.of(head.version(), head.mark(), roster.epoch(), roster.generations())
                                             .reduce(highest, Math::max),
                                     origin,
+                                    requireNonNull(session.rosters().head()).cluster(),
                                     roster.format()));
                         }));
     }

@@ -39,6 +39,7 @@ public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Int
      * @param appsEver how many apps had been given a slot
      * @param highest no generation, epoch or version that the backup met was higher
      * @param origin see {@link Origin}
+     * @param cluster the id of the cluster; null in a backup of 0.6.1 or earlier
      * @param format the bucket's, when the backup ended
      */
     public record Fleet(
@@ -54,6 +55,7 @@ public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Int
             long appsEver,
             long highest,
             @Nullable BucketAddress origin,
+            @Nullable String cluster,
             @Format.Stated int format) {
         public Fleet {
             format = Format.known(format);

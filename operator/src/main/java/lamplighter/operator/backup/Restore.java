@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import lamplighter.operator.Progress;
 import lamplighter.operator.recovery.Rebuild;
 import lamplighter.operator.recovery.Recovery;
@@ -15,6 +14,7 @@ import lamplighter.operator.recovery.Replacement;
 import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.operator.recovery.SettledRows;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
@@ -25,6 +25,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.roster.RosterChoices;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a bucket hold a backup's fleet, whatever it held before, or if it held nothing. The whole backup is checked before
@@ -39,28 +40,24 @@ public final class Restore implements Replacement {
 
     private final BackupReader backup;
     private final NeededKeys keys;
-    private final Function<Context, CompletableFuture<Optional<String>>> objection;
+    private final @Nullable OneFleet oneFleet;
 
-    private Restore(
-            BackupReader backup, NeededKeys keys, Function<Context, CompletableFuture<Optional<String>>> objection) {
+    private Restore(BackupReader backup, NeededKeys keys, @Nullable OneFleet oneFleet) {
         this.backup = backup;
         this.keys = keys;
-        this.objection = objection;
+        this.oneFleet = oneFleet;
     }
 
     /** Reads the whole backup, and throws unless it is as it was written. */
     public static Restore of(Archive archive, Progress progress) {
         var backup = new BackupReader(archive);
         backup.verify(progress);
-        return new Restore(backup, NeededKeys.of(backup), _ -> CompletableFuture.completedFuture(Optional.empty()));
+        return new Restore(backup, NeededKeys.of(backup), null);
     }
 
-    /** One that knows its bucket's address, and so can ask the backup's {@link Origin}. */
-    public Restore into(BucketAddress target, Buckets buckets) {
-        BucketAddress origin = backup.fleet().origin();
-        return origin == null
-                ? this
-                : new Restore(backup, keys, context -> new Origin(origin, buckets).objectionTo(target, context));
+    /** One that knows its bucket's address. Without that, it takes the bucket for the backup's own. */
+    public Restore into(BucketAddress target, Buckets buckets, Purpose purpose) {
+        return new Restore(backup, keys, new OneFleet(backup.fleet(), target, buckets, purpose));
     }
 
     public static CompletableFuture<Result> run(
@@ -70,6 +67,7 @@ public final class Restore implements Replacement {
 
     public CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
         return keys.requireHeld(context)
+                .thenCompose(_ -> oneFleet == null ? Futures.done() : oneFleet.check(context))
                 .thenCompose(_ -> Recovery.replacing(context, this, policy, progress))
                 .thenApply(recovery -> new Result(
                         backup.fleet().at(),
@@ -78,13 +76,18 @@ public final class Restore implements Replacement {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> objectionToANewCluster(Context context) {
-        return objection.apply(context);
+    public CompletableFuture<Void> confirm(Context context) {
+        return oneFleet == null ? Futures.done() : oneFleet.confirm(context);
+    }
+
+    @Override
+    public boolean isRehearsal() {
+        return oneFleet != null && oneFleet.isRehearsal();
     }
 
     @Override
     public int format() {
-        return backup.fleet().format();
+        return isRehearsal() ? Format.NEWEST : backup.fleet().format();
     }
 
     @Override

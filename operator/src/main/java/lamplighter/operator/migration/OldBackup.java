@@ -15,7 +15,9 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.catalog.Revision;
+import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.roster.RosterChoices;
+import org.jspecify.annotations.Nullable;
 
 /** Backs up an unconverted bucket in today's form, and writes nothing to it. That is the way off a store that is now refused. */
 public final class OldBackup {
@@ -26,18 +28,19 @@ public final class OldBackup {
      *
      * @param context of the whole bucket
      */
-    public static CompletableFuture<Optional<Backup.Result>> run(Context context, Archive archive, Progress progress) {
+    public static CompletableFuture<Optional<Backup.Result>> run(
+            Context context, @Nullable BucketAddress origin, Archive archive, Progress progress) {
         return Session.once(
                 context,
                 session -> OldFleet.read(session.context())
                         .thenCompose(old -> old.isEmpty()
                                 ? completedFuture(Optional.empty())
-                                : copy(session, old.get(), new BackupWriter(archive), progress)
+                                : copy(session, origin, old.get(), new BackupWriter(archive), progress)
                                         .thenApply(Optional::of)));
     }
 
     private static CompletableFuture<Backup.Result> copy(
-            Session session, OldFleet old, BackupWriter writer, Progress progress) {
+            Session session, @Nullable BucketAddress origin, OldFleet old, BackupWriter writer, Progress progress) {
         Conversion conversion = old.conversion();
         var choices = new RosterChoices(
                 old.roster().highest(), old.roster().settings(), old.roster().drained());
@@ -62,7 +65,8 @@ public final class OldBackup {
                             totals.splitting(),
                             totals.apps(),
                             conversion.highest(),
-                            null,
+                            origin,
+                            old.id(),
                             Format.OLDEST));
                 });
     }

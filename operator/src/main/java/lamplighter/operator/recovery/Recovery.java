@@ -61,6 +61,7 @@ public final class Recovery {
     private final Optional<Replacement> replacement;
     private String cluster = "";
     private int format = Format.OLDEST;
+    private boolean isRehearsal;
     private StoreTime home = new StoreTime(0);
     private RosterChoices choices = RosterChoices.of(Roster.EMPTY);
 
@@ -94,19 +95,13 @@ public final class Recovery {
     private CompletableFuture<Result> run(RiderPolicy policy) {
         var riders = new RiderCheck(session, replacement, policy);
         boolean noneCutOff = policy.longestRide().isZero();
-        var stored = readCluster();
-        var objection = stored.thenCompose(found -> found.isEmpty() && replacement.isPresent()
-                ? replacement.get().objectionToANewCluster(context)
-                : CompletableFuture.completedFuture(Optional.<String>empty()));
-        return stored.thenCompose(
-                        _ -> replacement.isPresent() ? Futures.done() : OwnersCopies.writeBack(context, progress))
+        return readCluster()
+                .thenCompose(_ -> replacement.isPresent() ? Futures.done() : OwnersCopies.writeBack(context, progress))
                 .thenCompose(_ -> noneCutOff ? Futures.done() : riders.readSigns())
                 .thenCompose(_ -> halt.impose())
                 .thenCompose(_ -> fence.barAndWait())
-                .thenCompose(_ -> objection)
-                .thenAccept(why -> why.ifPresent(reason -> {
-                    throw OperatorException.conflict(reason);
-                }))
+                .thenCompose(
+                        _ -> replacement.map(backup -> backup.confirm(context)).orElse(Futures.done()))
                 .thenCompose(_ -> noneCutOff ? Futures.done() : riders.weighEvidence(halt.written()))
                 .thenCompose(_ -> findOrWriteCluster())
                 // Without the cluster object, the roster could not be read until now.
@@ -146,12 +141,18 @@ public final class Recovery {
             if (stored.isPresent() && stored.get().format() >= needed) {
                 cluster = stored.get().id();
                 format = stored.get().format();
+                isRehearsal = stored.get().rehearsal();
+                if (!isRehearsal && replacement.filter(Replacement::isRehearsal).isPresent()) {
+                    throw Halt.undone("a cluster that is no rehearsal has been made here meanwhile");
+                }
                 home = found.orElseThrow().modified();
                 return Futures.done();
             }
             Cluster fresh = stored.isPresent()
                     ? stored.get().raised(found.orElseThrow().modified())
-                    : new Cluster(needed, halted != null ? halted.cluster() : context.uniqueId());
+                    : new Cluster(needed, halted != null ? halted.cluster() : context.uniqueId())
+                            .withRehearsal(
+                                    replacement.filter(Replacement::isRehearsal).isPresent());
             return Futures.write(context, Write.over(found.orElse(null), Cluster.KEY, Json.encode(fresh)))
                     .thenCompose(_ -> findOrWriteCluster());
         });
@@ -175,7 +176,10 @@ public final class Recovery {
     }
 
     private RosterChoices chosen() {
-        return replacement.map(backup -> backup.choices().keepingKeyOf(choices)).orElse(choices);
+        return replacement
+                .map(backup -> backup.choices().keepingKeyOf(choices))
+                .orElse(choices)
+                .withRehearsal(isRehearsal || choices.settings().rehearsal());
     }
 
     private CompletableFuture<Rebuild> rebuild(long earlierAttempt, int attemptsLeft) {

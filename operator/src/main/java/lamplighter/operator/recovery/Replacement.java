@@ -11,8 +11,11 @@ public interface Replacement {
     /** Writes every binding and then the catalog. It is called again if a late write gets in its way. */
     CompletableFuture<Void> load(Rebuild rebuild);
 
-    /** Why a bucket that holds no cluster must not be given this one. */
-    CompletableFuture<Optional<String>> objectionToANewCluster(Context context);
+    /** Completes once the leases here have run out, and before anything is replaced. It may refuse. */
+    CompletableFuture<Void> confirm(Context context);
+
+    /** Whether a cluster that is made for it is a rehearsal. */
+    boolean isRehearsal();
 
     RosterChoices choices();
 

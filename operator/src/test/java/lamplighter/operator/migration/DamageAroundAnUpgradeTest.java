@@ -204,7 +204,7 @@ class DamageAroundAnUpgradeTest {
     void aNameThatChangesHandsUnderABackupJoinsNoTwoCustomers(boolean isForgotten) {
         var slow = new HeldCalls(world.context("slow"));
         slow.hold("get apps/3");
-        var backup = OldBackup.run(slow.context(), old.archive, Progress.NONE);
+        var backup = OldBackup.run(slow.context(), null, old.archive, Progress.NONE);
         world.runUntil(slow::holdsAny);
         giveTheNameToBob();
         if (isForgotten) {

@@ -101,7 +101,7 @@ final class OldBucket {
     }
 
     Backup.Result backUp() {
-        return world.await(OldBackup.run(whole, archive, Progress.NONE)).orElseThrow();
+        return world.await(OldBackup.run(whole, null, archive, Progress.NONE)).orElseThrow();
     }
 
     void restore() {

@@ -48,6 +48,11 @@ public interface AppTenure {
     /** It rises in place when the app takes a hostname. No earlier run of the app has had a higher one. */
     long generation();
 
+    /** Whether the cluster is a restored copy. The app must then reach nothing, since it has the id and secrets of a real one. */
+    default boolean isRehearsal() {
+        return false;
+    }
+
     /** What the latest of its routes said. */
     default @Nullable Routed routed() {
         return null;

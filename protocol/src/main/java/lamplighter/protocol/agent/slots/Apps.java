@@ -44,6 +44,11 @@ public interface Apps {
         return Format.NEWEST;
     }
 
+    /** Whether its apps can be run so that they reach nothing, as a rehearsal needs. Any thread may ask. */
+    default boolean canShutOff() {
+        return false;
+    }
+
     /** The lease has lapsed. */
     void freeze();
 

@@ -86,6 +86,11 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
+    public boolean isRehearsal() {
+        return ownership.startGate().isRehearsal();
+    }
+
+    @Override
     public void readToStart(BooleanSupplier isOnTrial, Consumer<State> reply) {
         readyAt = null;
         ownership.startGate().read(this, isOnTrial, reply);

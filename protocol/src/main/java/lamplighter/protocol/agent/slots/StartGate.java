@@ -47,8 +47,17 @@ final class StartGate {
         roster = next;
     }
 
+    /** Any thread may ask. */
+    boolean isRehearsal() {
+        return roster.settings().rehearsal();
+    }
+
     /** Any thread may call. */
     void read(HeldApp app, BooleanSupplier isForDeploy, Consumer<State> reply) {
+        if (isRehearsal() && !ownership.apps().canShutOff()) {
+            reply.accept(new State.HeldBack("this cluster is a rehearsal, which runs only containers"));
+            return;
+        }
         // What is known against the stored version says nothing of one that is being deployed.
         if (!isForDeploy.getAsBoolean()
                 && app.tenure().inquest().mayConcern(app.app().id())) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param arriving whether it is still on its way here from another bucket
  * @param arrival present once it has come
  * @param raisedFrom the stamp that this object had before its format was raised
+ * @param rehearsal as in {@link Settings}, for a recovery that has lost those
  */
 public record Cluster(
         int format,
@@ -29,7 +30,10 @@ public record Cluster(
         boolean arriving,
 
         @Nullable Arrival arrival,
-        @Nullable StoreTime raisedFrom) {
+        @Nullable StoreTime raisedFrom,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean rehearsal) {
     /**
      * A bucket is told from a copy by the stamp on the object under the root. A move is no copy, so while that object has the
      * stamp that the move gave it, it is shown with the one that it had before.
@@ -59,12 +63,16 @@ public record Cluster(
             @Nullable String root,
             boolean arriving,
             @Nullable Arrival arrival) {
-        this(format, id, upgrading, root, arriving, arrival, null);
+        this(format, id, upgrading, root, arriving, arrival, null, false);
     }
 
     /** @param stamp the one that this object has in the bucket */
     public Cluster raised(StoreTime stamp) {
-        return new Cluster(Format.NEWEST, id, upgrading, root, arriving, arrival, stamp);
+        return new Cluster(Format.NEWEST, id, upgrading, root, arriving, arrival, stamp, rehearsal);
+    }
+
+    public Cluster withRehearsal(boolean value) {
+        return new Cluster(format, id, upgrading, root, arriving, arrival, raisedFrom, value);
     }
 
     /** Whether the objects beside this one, or under its root, may be used. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Format4;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param witnessLeaseMillis the least short lease, or 0 for the usual one
  * @param rideMillis the bound on a ride, or 0 for the longest
  * @param secretKey the public key that new secrets are sealed to
+ * @param rehearsal whether the cluster is a restored copy whose apps may reach nothing. No command changes it.
  */
 public record Settings(
         long leaseMillis,
@@ -44,8 +46,10 @@ public record Settings(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         long rideMillis,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String secretKey) {
-    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, 0, null);
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String secretKey,
+
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean rehearsal) {
+    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false);
 
     /** Part of the bucket's format, so that it holds for every backup and copy, however old. */
     public static final Duration LONGEST_RIDE = Duration.ofHours(24);
@@ -92,6 +96,10 @@ public record Settings(
 
     public Settings withSecretKey(@Nullable String value) {
         return with(next -> next.secretKey = value);
+    }
+
+    public Settings withRehearsal(boolean value) {
+        return with(next -> next.rehearsal = value);
     }
 
     /** For how long after its last beat a box may serve on its witnesses' word. Zero if ride-out is off. */
@@ -157,6 +165,7 @@ public record Settings(
         private boolean rideOut = rideOut();
         private long rideMillis = rideMillis();
         private @Nullable String secretKey = secretKey();
+        private boolean rehearsal = rehearsal();
 
         Settings build() {
             return new Settings(
@@ -169,7 +178,8 @@ public record Settings(
                     witnessLeaseMillis,
                     rideOut,
                     rideMillis,
-                    secretKey);
+                    secretKey,
+                    rehearsal);
         }
     }
 }

@@ -33,6 +33,10 @@ public record RosterChoices(long epoch, Settings settings, SortedSet<String> dra
         return key == null ? this : new RosterChoices(epoch, settings.withSecretKey(key), drained, classes);
     }
 
+    public RosterChoices withRehearsal(boolean value) {
+        return new RosterChoices(epoch, settings.withRehearsal(value), drained, classes);
+    }
+
     /** A roster that starts afresh with these choices. */
     public Change restarting(long floor, int slots) {
         return Change.restarting(floor, settings, slots, drained)

@@ -122,6 +122,11 @@ public final class RosterFollower {
         return damage != null ? damage : roster.halt() == null && isCopy ? COPY : roster.halt();
     }
 
+    /** Whether the bucket is a copy of another, whose fleet may still run. */
+    public boolean isCopy() {
+        return isCopy;
+    }
+
     /** Why this node distrusts the bucket, for other nodes. Null if it only obeys a halt. */
     public @Nullable DamageReport report() {
         return report;

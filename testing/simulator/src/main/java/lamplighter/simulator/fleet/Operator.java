@@ -18,6 +18,7 @@ import lamplighter.operator.apps.AppMove;
 import lamplighter.operator.apps.AppRestart;
 import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.LostStateRestore;
+import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.backup.Restore;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.fleet.Confirmation;
@@ -192,11 +193,15 @@ public final class Operator {
 
     /** The checkers are not told of it. */
     public Command restoreOnce(BackupFolder folder, RiderPolicy riders) {
+        return restoreOnce(folder, riders, Purpose.UNSTATED);
+    }
+
+    public Command restoreOnce(BackupFolder folder, RiderPolicy riders, Purpose purpose) {
         return run(
                 "restore",
                 (machine, context) -> Futures.done()
                         .thenCompose(_ -> Restore.of(folder, Progress.NONE)
-                                .into(machine.bucketAddress(), machine.bucketsOf(machine.process()))
+                                .into(machine.bucketAddress(), machine.bucketsOf(machine.process()), purpose)
                                 .run(context, riders, Progress.NONE)));
     }
 

@@ -6,11 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import lamplighter.apps.RunTenure;
+import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BackupFolder;
+import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.FleetSpec;
@@ -22,10 +24,10 @@ import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.VirtualStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A mover dies before its move begins, and the target is emptied. No checker watches, since they know of one cluster only. */
+/** A backup is restored into another bucket, at times one whose move was abandoned and which was then emptied. No checker watches, since they know of one cluster only. */
 class RestoreBesideItsFleetTest extends Incident {
     private static final String TARGET = "s3://second";
 
@@ -78,19 +80,62 @@ class RestoreBesideItsFleetTest extends Incident {
     }
 
     @Test
+    void boxesThatComeBackToTheSourceAfterwardsServeNothing() {
+        backUpAFleet();
+        List<BoxMachine> boxes = List.copyOf(fleet.boxes());
+        boxes.forEach(Machine::powerOff);
+        runFor(25);
+        assertThat(restoreInto(TARGET).succeeded()).isTrue();
+
+        boxes.forEach(Machine::start);
+
+        assertThat(runsThatCommitOnceNodesStartInTheTarget()).isOne();
+    }
+
+    @Test
     void aRehearsalElsewhereIsAllowed() {
         abandonAMove();
         fleet.store().whereabouts().add("s3://third", Set.of());
 
-        assertThat(restoreInto("s3://third").succeeded()).isTrue();
+        assertThat(restoreInto("s3://third", Purpose.REHEARSAL).succeeded()).isTrue();
     }
 
     @Test
-    void aSourceThatIsGoneHoldsNoRestoreUp() {
+    void aSourceThatIsGoneNeedsTheOperatorsWord() {
         abandonAMove();
         fleet.store().shut(VirtualStore.FIRST_BUCKET, FOR_GOOD);
 
-        assertThat(restoreInto(TARGET).succeeded()).isTrue();
+        assertThat(restoreInto(TARGET).wasRefusedWith("--source-is-gone")).isTrue();
+        assertThat(target.backup()).isEmpty();
+        assertThat(restoreInto(TARGET, Purpose.SOURCE_IS_GONE).succeeded()).isTrue();
+    }
+
+    @Test
+    void thatWordIsNotTakenWhileTheSourceIsSeenToRun() {
+        backUpAFleet();
+
+        assertThat(restoreInto(TARGET, Purpose.SOURCE_IS_GONE).wasRefusedWith("still runs"))
+                .isTrue();
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void theFleetsOwnBucketNeverBecomesARehearsal() {
+        backUpAFleet();
+
+        assertThat(restoreInto(VirtualStore.FIRST_BUCKET, Purpose.REHEARSAL).wasRefusedWith("empty bucket"))
+                .isTrue();
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Purpose.class)
+    void aRehearsalTakesOnlyAnotherRehearsal(Purpose second) {
+        backUpAFleet();
+        assertThat(restoreInto(TARGET, Purpose.REHEARSAL).succeeded()).isTrue();
+
+        assertThat(restoreInto(TARGET, second).succeeded()).isEqualTo(second == Purpose.REHEARSAL);
+        assertThat(runsThatCommitOnceNodesStartInTheTarget()).isOne();
     }
 
     @Test
@@ -102,35 +147,30 @@ class RestoreBesideItsFleetTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G185-restore-into-an-emptied-target.md",
-            withExceptions = KnownGapsTest.Gap.class)
     void norIfTheSourceWasAwayDuringTheRestore() {
         abandonAMove();
         fleet.store().shut(VirtualStore.FIRST_BUCKET, seconds(40));
         restoreInto(TARGET);
 
-        if (runsThatCommitOnceNodesStartInTheTarget() > 1) {
-            throw new KnownGapsTest.Gap("only one run of the app has its commits confirmed");
-        }
+        assertThat(runsThatCommitOnceNodesStartInTheTarget()).isOne();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G605-rehearsal-fences-production-out.md",
-            withExceptions = KnownGapsTest.Gap.class)
-    void aRehearsalRunsNoSecondCopy() {
+    @ParameterizedTest
+    @EnumSource(Purpose.class)
+    void aRehearsalRunsNoSecondCopy(Purpose stated) {
         backUpAFleet();
 
-        restoreInto(TARGET);
+        assertThat(restoreInto(TARGET, stated).succeeded()).isEqualTo(stated == Purpose.REHEARSAL);
 
-        if (runsThatCommitOnceNodesStartInTheTarget() > 1) {
-            throw new KnownGapsTest.Gap("only one copy of the app runs");
-        }
+        assertThat(runsThatCommitOnceNodesStartInTheTarget()).isOne();
     }
 
     private Command restoreInto(String bucket) {
-        Command restore = fleet.operator().restoreOnce(backup, RiderPolicy.NONE_CUT_OFF);
+        return restoreInto(bucket, Purpose.UNSTATED);
+    }
+
+    private Command restoreInto(String bucket, Purpose purpose) {
+        Command restore = fleet.operator().restoreOnce(backup, RiderPolicy.NONE_CUT_OFF, purpose);
         restore.setBucket(bucket);
         runUntil(restore::isOver);
         return restore;
