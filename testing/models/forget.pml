@@ -1,6 +1,7 @@
 /*
  * The store takes a binding back to any earlier version, and operators write on top. An heir that then reads the owner's beat and
- * the binding takes no version that lacks a write of which a beat has told, or the owner's claim once that is served.
+ * the binding takes no version that lacks a write of which a beat has told, or the owner's claim once that is served. An
+ * edge forwards to no heir whose claim has replaced a write of which a reply has told, unless operators' writes made up the count.
  *
  * testing/models/check sets the size:
  *   WRITES  the highest sequence
@@ -16,6 +17,9 @@ byte written, sent, told;
 /* Its first write, which is its claim, and the same once it serves */
 byte claim, served;
 
+/* The last write of which a reply has told the edge, and that which a visitor has seen */
+byte remembered, seen;
+
 #define OWNERS_SEQUENCE (sequence - amendments)
 
 #ifndef WITHOUT_COUNTING_AMENDMENTS
@@ -30,6 +34,12 @@ byte claim, served;
 #define MAY_SERVE true
 #endif
 
+#ifndef WITHOUT_EDGES_REMEMBERING
+#define REMEMBER remembered = written
+#else
+#define REMEMBER skip
+#endif
+
 init {
     do
     :: d_step {
@@ -40,9 +50,11 @@ init {
     :: d_step { sequence < WRITES -> printf("an operator writes\n"); sequence++; amendments++ }
     :: d_step { printf("the owner sends a beat\n"); sent = written }
     :: d_step { printf("the beat lands\n"); told = sent }
-    :: d_step { MAY_SERVE -> printf("the owner serves\n"); served = claim }
+    :: d_step { MAY_SERVE -> printf("the owner serves\n"); served = claim; seen = written; REMEMBER }
     :: d_step { oldSequence = sequence; oldAmendments = amendments }
     :: d_step { printf("the binding goes back\n"); sequence = oldSequence; amendments = oldAmendments }
     :: d_step { COMPARED >= told -> printf("an heir would take it\n"); assert(OWNERS_SEQUENCE >= told && OWNERS_SEQUENCE >= served) }
+    :: d_step { COMPARED >= remembered -> printf("an heir that the edge has told would take it\n"); assert(OWNERS_SEQUENCE >= seen) }
+    :: d_step { amendments == 0 && sequence + 1 > remembered -> printf("the edge would forward to an heir\n"); assert(sequence >= seen) }
     od
 }

@@ -10,6 +10,7 @@ import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -182,6 +183,11 @@ public abstract class AppRequest {
             recipient.ended(this);
         }
         endings.forEach(Runnable::run);
+    }
+
+    /** For a reply that is leaving. It covers every commit that the app has been told is saved. */
+    protected final BindingVersion bindingVersion() {
+        return tenure.tenure().version();
     }
 
     final AppTenure tenure() {

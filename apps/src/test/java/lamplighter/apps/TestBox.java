@@ -33,6 +33,7 @@ import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,11 @@ final class TestBox implements Machine, Tenure, Gate {
     @Override
     public long freeDiskBytes() {
         return diskBytes;
+    }
+
+    @Override
+    public BindingVersion version() {
+        return new BindingVersion(generation(), 1);
     }
 
     @Override

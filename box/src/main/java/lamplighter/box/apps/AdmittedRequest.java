@@ -28,6 +28,7 @@ import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Shares;
 import lamplighter.transport.http.Target;
 import lamplighter.transport.http.Upstream;
+import lamplighter.transport.http.VersionHeader;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link AppRequest} that came over HTTP. It outlasts its exchange while its app has yet to read what the client sent. */
@@ -237,6 +238,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
 
     @Override
     public void replying(HttpResponse head) {
+        VersionHeader.write(bindingVersion(), head.headers());
         badGateway = head.status().code() == BAD_GATEWAY.code();
         if (head.status().code() == SWITCHING_PROTOCOLS.code()) {
             webSocket = webSockets == null ? 0 : webSockets.note(appsAddress, requireNonNull(exchange.sentFrom()));

@@ -20,6 +20,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 
 /** Slot 1 at generation 5, and the gate in front of it. The test decides on the lease and on each commit. */
@@ -40,6 +41,11 @@ public final class FakeTenure implements Tenure {
     /** Waits for a commit, and returns the means to settle it. */
     Consumer<AppTenure.Commit> nextCommit() throws InterruptedException {
         return commits.poll(30, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public BindingVersion version() {
+        return new BindingVersion(generation(), 1);
     }
 
     @Override

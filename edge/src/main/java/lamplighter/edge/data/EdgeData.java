@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lamplighter.node.DurableFiles;
+import lamplighter.node.LatestWriter;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.move.BucketAddress;
@@ -40,6 +41,10 @@ public final class EdgeData implements EdgeDisk, Closeable {
     private final LedgerFile ledger;
     private final RouteFiles routes;
     private final Optional<RosterHead.Position> lastSeen;
+    private final Path repliesFile;
+    private final Optional<Replies> replies;
+    private final LatestWriter repliesWriter;
+    private volatile boolean ownsFolder;
     private final boolean isLocked;
     private final Optional<String> inherited;
     private final String witness;
@@ -58,6 +63,11 @@ public final class EdgeData implements EdgeDisk, Closeable {
         ledger = new LedgerFile(folder, edge, memory);
         routes = new RouteFiles(folder.resolve("routes"), bucket);
         lastSeen = routes.position();
+        repliesFile = folder.resolve("replies.json");
+        // Only with the routes of this very bucket: a copy of it has the same cluster, and other versions.
+        replies = lastSeen.flatMap(_ -> readReplies(repliesFile));
+        repliesWriter = new LatestWriter(
+                "replies", repliesFile, "after a restart this edge may miss a commit that the store forgets");
         isLocked = wasFree && ledger.tryLock();
         // One ledger is of one fleet. It would take all the boxes of another for gone, and forget its withdrawals.
         inherited =
@@ -96,6 +106,7 @@ public final class EdgeData implements EdgeDisk, Closeable {
                     var _ = lock.lock();
                 }
                 routes.startWriting(inherited.isPresent());
+                ownsFolder = true;
                 if (!isLocked) {
                     ledger.lock();
                 }
@@ -140,6 +151,26 @@ public final class EdgeData implements EdgeDisk, Closeable {
     }
 
     @Override
+    public void keepReplies(Replies kept) {
+        if (ownsFolder && !isClosed()) {
+            repliesWriter.submit(() -> CheckedFile.write(repliesFile, kept));
+        }
+    }
+
+    @Override
+    public Optional<Replies> replies() {
+        return replies;
+    }
+
+    private static Optional<Replies> readReplies(Path file) {
+        try {
+            return Optional.of(CheckedFile.read(file, Replies.class));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
     public Optional<RosterHead.Position> lastSeen() {
         return lastSeen;
     }
@@ -152,6 +183,7 @@ public final class EdgeData implements EdgeDisk, Closeable {
     public void close() throws IOException {
         if (lock.isOpen()) { // After an upgrade the folder is another process's.
             routes.close();
+            repliesWriter.close();
             ledger.close();
             lock.close();
         }

@@ -1,12 +1,9 @@
 package lamplighter.edge.data;
 
 import static java.lang.System.Logger.Level.WARNING;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.node.DurableFiles;
 import lamplighter.node.LatestWriter;
-import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.routing.EdgeDisk.Kept;
 import lamplighter.protocol.state.catalog.Catalog;
@@ -46,7 +42,6 @@ final class RouteFiles implements AutoCloseable {
             @Nullable Long recoveredUpTo) {}
 
     private static final Duration REST = Duration.ofMillis(250);
-    private static final int CHECKSUM_BYTES = checksummed(new byte[0]).length;
 
     private final Path folder;
     private final Path rosterFile;
@@ -116,8 +111,8 @@ final class RouteFiles implements AutoCloseable {
             if (areOfAnotherBucket() || (!ranHere && label.origin() == BucketLabel.Origin.UNSAID)) {
                 throw new IOException("none are known to come from this --bucket and --endpoint");
             }
-            StoredRoster roster = read(rosterFile, StoredRoster.class);
-            StoredCatalog catalog = read(catalogFile, StoredCatalog.class);
+            StoredRoster roster = CheckedFile.read(rosterFile, StoredRoster.class);
+            StoredCatalog catalog = CheckedFile.read(catalogFile, StoredCatalog.class);
             if (!roster.head.cluster().equals(catalog.cluster)) {
                 throw new IOException("they are of two clusters");
             }
@@ -141,7 +136,9 @@ final class RouteFiles implements AutoCloseable {
     Optional<RosterHead.Position> position() {
         try {
             return label.origin() == BucketLabel.Origin.THIS_BUCKET
-                    ? Optional.of(read(rosterFile, StoredRoster.class).head.position())
+                    ? Optional.of(CheckedFile.read(rosterFile, StoredRoster.class)
+                            .head
+                            .position())
                     : Optional.empty();
         } catch (IOException _) {
             return Optional.empty();
@@ -174,7 +171,7 @@ final class RouteFiles implements AutoCloseable {
             }
             var stored = new StoredCatalog(
                     routes.head().cluster(), catalog.head(), catalog.tag().value(), routes.recoveredUpTo());
-            DurableFiles.replace(catalogFile, checksummed(Json.encode(stored)));
+            CheckedFile.write(catalogFile, stored);
             soundFiles = files;
             try (var unused = Files.newDirectoryStream(folder, file -> !files.contains(file))) {
                 for (Path file : unused) {
@@ -183,8 +180,7 @@ final class RouteFiles implements AutoCloseable {
             }
         }
         if (before == null || before.head().epoch() != routes.head().epoch()) {
-            DurableFiles.replace(
-                    rosterFile, checksummed(Json.encode(new StoredRoster(routes.head(), routes.roster()))));
+            CheckedFile.write(rosterFile, new StoredRoster(routes.head(), routes.roster()));
         }
     }
 
@@ -196,19 +192,5 @@ final class RouteFiles implements AutoCloseable {
 
     private Path fileOf(PageRef ref) {
         return folder.resolve(ref.key().replace('/', '-'));
-    }
-
-    private static <T> T read(Path file, Class<T> type) throws IOException {
-        byte[] content = Files.readAllBytes(file);
-        byte[] body = Arrays.copyOf(content, Math.max(0, content.length - CHECKSUM_BYTES));
-        return Optional.of(body)
-                .filter(_ -> Arrays.equals(content, checksummed(body)))
-                .flatMap(sound -> Json.decode(sound, type))
-                .orElseThrow(() -> new IOException(file + " is corrupt"));
-    }
-
-    /** A box takes an edge's word for an app's slot, so one wrong bit could start a second copy. */
-    private static byte[] checksummed(byte[] body) {
-        return Bytes.concat(body, ("\n\"" + Hashing.sha256().hashBytes(body) + "\"\n").getBytes(US_ASCII));
     }
 }

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import io.netty.handler.codec.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -18,6 +19,7 @@ import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
+import lamplighter.transport.http.VersionHeader;
 
 /** A {@link RoutedRequest} on one of the relay's exchanges, and on that exchange's event loop. */
 final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler {
@@ -54,8 +56,8 @@ final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler 
     }
 
     @Override
-    public void replied() {
-        noteReply();
+    public void replied(HttpResponse head) {
+        noteReply(VersionHeader.takeFrom(head.headers()));
     }
 
     @Override

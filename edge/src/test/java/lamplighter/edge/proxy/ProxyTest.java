@@ -45,6 +45,7 @@ import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.BoxPort;
@@ -54,6 +55,7 @@ import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,7 +116,7 @@ class ProxyTest implements Routing {
     }
 
     @Override
-    public void answered(Decision.Forward route, LocalTick sent, LocalTick now) {
+    public void answered(Decision.Forward route, @Nullable BindingVersion version, LocalTick sent, LocalTick now) {
         replied(route.owner());
     }
 

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -372,9 +373,11 @@ final class Incarnation {
     }
 
     /** Every edge sends it, and only the first copy is worth checking. */
-    private void heardOfSeals(Signed signed) {
+    private void heardOfSeals(ToBox.Sealed notice) {
+        Signed signed = notice.receipt();
         Holdings held = holdings;
         if (held != null) {
+            Optional.ofNullable(notice.seen()).ifPresent(held::hear);
             signed.read(Receipt.Seals.class, requireNonNull(follower.head()))
                     .filter(seals ->
                             held.inheritsBy(seals) && signed.isByMemberOf(follower.roster(), surroundings.signer()))
@@ -562,7 +565,7 @@ final class Incarnation {
                     queries.reach(edge, hint.epoch(), hurry);
                 }
                 case ToBox.RosterAnswer answer -> queries.answered(answer);
-                case ToBox.Sealed sealed -> heardOfSeals(sealed.receipt());
+                case ToBox.Sealed sealed -> heardOfSeals(sealed);
                 case ToBox.Listed listed -> {
                     if (holdings != null) {
                         holdings.listed(listed.tags());

@@ -51,6 +51,7 @@ public final class ControlPlane {
     private final Upstreams upstreams;
     private final RosterFollower follower;
     private final CatalogFollower catalog;
+    private final SeenVersions seen;
     private final Routes routes;
     private final BoxSessions sessions;
     private final RosterRelay relay;
@@ -85,7 +86,9 @@ public final class ControlPlane {
         damageReporter = new DamageReporter(context, follower);
         catalog = new CatalogFollower(context, this::catalogRead, follower::distrust);
         staleness = new Staleness(context);
-        routes = new Routes(this::routeChanged, proof -> context.scheduler().execute(() -> follower.distrust(proof)));
+        seen = new SeenVersions(context, follower, disk);
+        routes = new Routes(
+                seen, this::routeChanged, proof -> context.scheduler().execute(() -> follower.distrust(proof)));
         orderHints = new OrderHints(context, catalog, routes);
         String run = profile.name() + "/" + disk.name();
         var events = new SessionEvents();
@@ -102,9 +105,9 @@ public final class ControlPlane {
         witness = new Witness(context, follower, disk, sessions::tell, sessions::tellWardens);
         keeper = new RouteKeeper(context, disk, follower, catalog, publisher, sessions::callAll);
         demand = new Demand(context, routes, sessions);
-        relay = new RosterRelay(follower, sessions);
+        relay = new RosterRelay(follower, sessions, seen);
         reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
-        router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters);
+        router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters, seen);
     }
 
     /** Begins to read the catalog and the roster, but tells nobody of this edge. It shortens a later {@link #start}. */
@@ -239,6 +242,7 @@ public final class ControlPlane {
     }
 
     private void rosterChanged() {
+        seen.rosterRead();
         String halted = roster().halt();
         if (halted != null && halt == null && follower.report() == null) {
             context.report(Event.BUCKET_UNUSABLE, "the fleet is halted: " + halted);

@@ -1,9 +1,11 @@
 package lamplighter.protocol.routing;
 
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogFollower;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.witness.WitnessDisk;
@@ -13,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 public interface EdgeDisk extends WitnessDisk {
     /** @param recoveredUpTo as {@link CatalogFollower#recoveredUpTo} said of that catalog */
     record Kept(RosterHead head, Roster roster, Catalog catalog, long recoveredUpTo) {}
+
+    /** The {@link SeenVersions} of that cluster, under that floor of its roster. */
+    record Replies(String cluster, long floor, SortedMap<Integer, BindingVersion> versions) {}
+
+    /** It must not block, and may be late. */
+    void keepReplies(Replies replies);
+
+    /** What an earlier run kept. */
+    Optional<Replies> replies();
 
     /** It must not block, and may be late. Null discards what was kept. */
     void keep(@Nullable Kept routes);
@@ -37,6 +48,14 @@ public interface EdgeDisk extends WitnessDisk {
 
         @Override
         public void keep(@Nullable Kept routes) {}
+
+        @Override
+        public void keepReplies(Replies replies) {}
+
+        @Override
+        public Optional<Replies> replies() {
+            return Optional.empty();
+        }
 
         @Override
         public void recall(Consumer<Kept> routes) {}

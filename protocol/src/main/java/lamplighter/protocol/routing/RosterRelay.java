@@ -1,5 +1,7 @@
 package lamplighter.protocol.routing;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +11,7 @@ import lamplighter.protocol.state.roster.Receipt;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.state.roster.RosterUpdate;
+import lamplighter.protocol.state.roster.Signed;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +23,15 @@ final class RosterRelay {
 
     private final RosterFollower follower;
     private final BoxSessions sessions;
+    private final SeenVersions seen;
 
     /** The members that asked about an epoch which the edge had read before its receipt came. */
     private final Set<BoxSession> askedTooSoon = new LinkedHashSet<>();
 
     private @Nullable Newest newest;
 
-    RosterRelay(RosterFollower follower, BoxSessions sessions) {
+    RosterRelay(RosterFollower follower, BoxSessions sessions, SeenVersions seen) {
+        this.seen = seen;
         this.follower = follower;
         this.sessions = sessions;
     }
@@ -40,8 +45,7 @@ final class RosterRelay {
             case ToEdge.RosterWritten(var update) ->
                 update.receipt().read(Receipt.Revision.class, head).ifPresent(signed -> written(signed, update));
             case ToEdge.Sealed(var receipt) ->
-                receipt.read(Receipt.Seals.class, head)
-                        .ifPresent(seals -> sessions.tell(seals.heirs().values(), new ToBox.Sealed(receipt)));
+                receipt.read(Receipt.Seals.class, head).ifPresent(seals -> tellHeirs(seals, receipt));
             case ToEdge.RosterQuery query -> {
                 if (!query.withMark() && (newest == null || newest.signed.epoch() < head.epoch())) {
                     askedTooSoon.add(from);
@@ -49,6 +53,15 @@ final class RosterRelay {
                 from.send(new ToBox.RosterAnswer(query.serial(), answer(query, head)));
             }
         }
+    }
+
+    private void tellHeirs(Receipt.Seals seals, Signed receipt) {
+        var slotsByHeir = new LinkedHashMap<Integer, List<Integer>>();
+        seals.heirs()
+                .forEach((slot, heir) -> slotsByHeir
+                        .computeIfAbsent(heir, _ -> new ArrayList<>())
+                        .add(slot));
+        slotsByHeir.forEach((heir, slots) -> sessions.tell(List.of(heir), new ToBox.Sealed(receipt, seen.of(slots))));
     }
 
     private void written(Receipt.Revision signed, RosterUpdate update) {

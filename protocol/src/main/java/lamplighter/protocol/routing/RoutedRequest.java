@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -98,11 +99,11 @@ public abstract class RoutedRequest {
         act(routing.route(hostname, read));
     }
 
-    /** The reply has begun. */
-    protected final void noteReply() {
+    /** The reply has begun. Its box says from which version of the binding, unless the reply is an interim one or an error of its own. */
+    protected final void noteReply(@Nullable BindingVersion version) {
         leaveSeat();
         if (tried != null) {
-            routing.answered(tried, sentAt, scheduler().now());
+            routing.answered(tried, version, sentAt, scheduler().now());
         }
     }
 

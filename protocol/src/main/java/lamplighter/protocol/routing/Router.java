@@ -13,6 +13,7 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.RosterFollower;
@@ -51,6 +52,7 @@ public final class Router implements Routing {
     private final Demand demand;
     private final Staleness staleness;
     private final Waiters waiters;
+    private final SeenVersions seen;
     private final RecentLookups recent = new RecentLookups();
     private volatile LocalTick holdForBucketUntil = LocalTick.LONG_AGO;
     private volatile @Nullable LocalTick watchedAt;
@@ -66,7 +68,9 @@ public final class Router implements Routing {
             BoxSessions sessions,
             Demand demand,
             Staleness staleness,
-            Waiters waiters) {
+            Waiters waiters,
+            SeenVersions seen) {
+        this.seen = seen;
         this.context = context;
         this.follower = follower;
         this.catalog = catalog;
@@ -220,7 +224,10 @@ public final class Router implements Routing {
     }
 
     @Override
-    public void answered(Decision.Forward route, LocalTick sent, LocalTick now) {
+    public void answered(Decision.Forward route, @Nullable BindingVersion version, LocalTick sent, LocalTick now) {
+        if (version != null) {
+            seen.note(route.slot(), version);
+        }
         BoxSession session = sessions.of(route.owner());
         if (session != null) {
             session.silence.replied();

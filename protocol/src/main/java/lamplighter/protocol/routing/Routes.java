@@ -42,11 +42,13 @@ final class Routes {
 
     private final Map<Integer, Entry> routes = new ConcurrentHashMap<>();
     private final Map<BoxSession, Set<Integer>> slotsOf = new HashMap<>();
+    private final SeenVersions seen;
     private final IntConsumer changed;
     private final Consumer<String> wentBack;
 
     /** @param wentBack is given any proof that the bucket went backwards (rule 3) */
-    Routes(IntConsumer changed, Consumer<String> wentBack) {
+    Routes(SeenVersions seen, IntConsumer changed, Consumer<String> wentBack) {
+        this.seen = seen;
         this.changed = changed;
         this.wentBack = wentBack;
     }
@@ -61,6 +63,11 @@ final class Routes {
         var dropped = new TreeSet<>(complete ? slots : word.dropped());
         for (ToEdge.Held held : word.held()) {
             dropped.remove(held.slot());
+            String refutation = seen.refute(held);
+            if (refutation != null) {
+                wentBack.accept(refutation);
+                continue;
+            }
             Entry known = routes.get(held.slot());
             if (known != null
                     && known.generation() == held.generation()

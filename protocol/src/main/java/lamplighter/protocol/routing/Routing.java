@@ -3,8 +3,10 @@ package lamplighter.protocol.routing;
 import java.time.Duration;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.roster.Member;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link RoutedRequest} needs from the {@link Router}. Any thread may call. */
 public interface Routing {
@@ -32,7 +34,7 @@ public interface Routing {
     void replied(Member box);
 
     /** The route's app has begun its reply. */
-    void answered(Decision.Forward route, LocalTick sent, LocalTick now);
+    void answered(Decision.Forward route, @Nullable BindingVersion version, LocalTick sent, LocalTick now);
 
     /** For how long the box has been suspected, or was until a moment ago. */
     Duration silenceOf(Member box);

@@ -272,7 +272,7 @@ final class Attempt {
             refusal = reason;
             return;
         }
-        exchange.replied();
+        exchange.replied(head);
         Headers.dropHopByHop(head.headers());
         if (!upstream.isBox()) {
             Headers.dropOurs(head.headers());

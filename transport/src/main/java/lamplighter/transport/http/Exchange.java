@@ -537,8 +537,8 @@ public final class Exchange {
         return app;
     }
 
-    void replied() {
-        observer.replied();
+    void replied(HttpResponse head) {
+        observer.replied(head);
     }
 
     void upstreamFinished() {

@@ -21,7 +21,7 @@ public interface Observer {
     default void replying(HttpResponse head) {}
 
     /** The upstream has sent the head of a reply, or of an interim one. */
-    default void replied() {}
+    default void replied(HttpResponse head) {}
 
     /** The upstream has sent all of its reply. On a box this may come after {@link #ended}, for a reply that was no longer wanted. */
     default void upstreamFinished() {}

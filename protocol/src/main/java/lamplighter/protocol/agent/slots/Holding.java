@@ -33,6 +33,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.budget.Job;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.ToEdge;
 import org.jspecify.annotations.Nullable;
 
@@ -204,7 +205,13 @@ public final class Holding implements Tenure {
     /** What the box tells edges of it. */
     public ToEdge.Held word() {
         return new ToEdge.Held(
-                slot(), generation(), binding.claims(), binding.fences().highest(), !isOpen());
+                slot(), generation(), binding.claims(), binding.fences().highest(), !isOpen(), binding.claim());
+    }
+
+    @Override
+    public BindingVersion version() {
+        Binding known = binding;
+        return new BindingVersion(known.generation(), known.ownersSequence());
     }
 
     /** The app that a request is for, or null if it was routed by a catalog from before a fence that may concern it. Any thread may ask. */

@@ -256,6 +256,11 @@ public final class Holdings {
         reconcile();
     }
 
+    /** What an edge's visitors have seen of these bindings. No older version is claimed. */
+    public void hear(Sequences seen) {
+        reads.peers().hear(seen);
+    }
+
     public void reconcile() {
         Roster roster = expected.get();
         List<Roster.Move> moves = roster.movesSince(reconciled);

@@ -56,7 +56,8 @@ final class PeerSequences {
         });
     }
 
-    private void hear(Sequences said) {
+    /** From a beat, or from an edge. */
+    void hear(Sequences said) {
         said.under(roster.get().floor(), roster.get().slots())
                 .forEach((slot, sequence) -> heard.merge(slot, sequence, Math::max));
     }

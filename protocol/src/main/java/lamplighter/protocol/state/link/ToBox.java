@@ -7,6 +7,7 @@ import java.util.Map;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.RosterUpdate;
+import lamplighter.protocol.state.roster.Sequences;
 import lamplighter.protocol.state.roster.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -90,8 +91,12 @@ public sealed interface ToBox {
     /** To the {@link ToEdge.RosterQuery} with that serial. It has no update if the edge has none that is signed and newer. */
     record RosterAnswer(long serial, @Nullable RosterUpdate update) implements ToBox {}
 
-    /** A warden's {@link ToEdge.Sealed}, for an heir that it names. */
-    record Sealed(Signed receipt) implements ToBox {}
+    /** A warden's {@link ToEdge.Sealed}, for an heir that it names, with what the edge's visitors have seen of that heir's new slots. */
+    record Sealed(Signed receipt, @Nullable Sequences seen) implements ToBox {
+        public Sealed(Signed receipt) {
+            this(receipt, null);
+        }
+    }
 
     /**
      * The last message on a link: the edge has read a roster that the box has left.

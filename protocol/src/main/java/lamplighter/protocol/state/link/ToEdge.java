@@ -61,10 +61,21 @@ public sealed interface ToEdge {
      * @param claims as in the binding, for the edge to work out each app's generation
      * @param catalog the highest fence of any app in the slot
      * @param leaving whether a handover has begun, so that it admits no more requests
+     * @param claim the sequence of the write that began this generation; null from 0.6.1
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"slot", "generation", "claims", "catalog", "leaving"})
-    record Held(int slot, long generation, long claims, long catalog, boolean leaving) {}
+    @JsonPropertyOrder({"slot", "generation", "claims", "catalog", "leaving", "claim"})
+    record Held(
+            int slot,
+            long generation,
+            long claims,
+            long catalog,
+            boolean leaving,
+            @Nullable Long claim) {
+        public Held(int slot, long generation, long claims, long catalog, boolean leaving) {
+            this(slot, generation, claims, catalog, leaving, null);
+        }
+    }
 
     /** About the receipts that edges carry from wardens to other boxes. */
     sealed interface ForRelay extends ToEdge {}

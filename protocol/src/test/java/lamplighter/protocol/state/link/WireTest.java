@@ -12,7 +12,8 @@ class WireTest {
     void theWordOfABoxThatHoldsEverySlotFitsOneMessage() {
         long most = Long.MAX_VALUE;
         long span = Duration.ofDays(36_500).toMillis();
-        var held = Collections.nCopies(Wire.MOST_SLOTS, new ToEdge.Held(Wire.MOST_SLOTS, most, most, most, false));
+        var held =
+                Collections.nCopies(Wire.MOST_SLOTS, new ToEdge.Held(Wire.MOST_SLOTS, most, most, most, false, most));
 
         assertThat(Wire.encode(new ToEdge.Word(most, span, most, held, List.of(), span, false, most, 256)).length)
                 .isLessThan(Wire.MAX_MESSAGE_BYTES);

@@ -6,6 +6,7 @@ import lamplighter.apps.AppRequest;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class BoxRequest extends AppRequest {
             return true;
         }
 
-        default void served() {}
+        default void served(BindingVersion version) {}
 
         default void refused(Refusal why) {}
 
@@ -107,7 +108,7 @@ final class BoxRequest extends AppRequest {
     @Override
     protected void resumeReply() {
         if (!ended && replyMayLeave()) {
-            end(sender::served);
+            end(() -> sender.served(bindingVersion()));
         }
     }
 

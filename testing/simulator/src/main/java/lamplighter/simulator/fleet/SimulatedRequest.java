@@ -9,6 +9,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.RoutedRequest;
+import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.simulator.kernel.VirtualProcess;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,11 @@ final class SimulatedRequest extends RoutedRequest {
         }
 
         @Override
-        public void served() {
-            answered(new Answer.Served(route));
+        public void served(BindingVersion version) {
+            answer(() -> {
+                noteReply(version);
+                end(new Answer.Served(route));
+            });
         }
 
         @Override
@@ -68,7 +72,7 @@ final class SimulatedRequest extends RoutedRequest {
         @Override
         public void answered(Answer answer) {
             answer(() -> {
-                noteReply();
+                noteReply(null);
                 end(answer);
             });
         }

@@ -15,6 +15,7 @@ public final class VirtualDisk {
     private @Nullable String witness;
     private byte @Nullable [] ledger;
     private EdgeDisk.@Nullable Kept routes;
+    private EdgeDisk.@Nullable Replies replies;
 
     /** As after a reboot or a restore: nothing shows that the ledger is the latest. */
     void loseMark() {
@@ -24,6 +25,7 @@ public final class VirtualDisk {
 
     void restore(VirtualDisk copy) {
         routes = copy.routes;
+        replies = copy.replies;
         loseMark();
     }
 
@@ -43,6 +45,16 @@ public final class VirtualDisk {
             @Override
             public void keep(@Nullable Kept kept) {
                 process.after(WRITE, () -> routes = kept);
+            }
+
+            @Override
+            public void keepReplies(Replies kept) {
+                process.after(WRITE, () -> replies = kept);
+            }
+
+            @Override
+            public Optional<Replies> replies() {
+                return Optional.ofNullable(replies);
             }
 
             @Override

@@ -551,7 +551,7 @@ class KnownGapsTest extends Incident {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/G18-heir-serves-a-binding-that-went-back.md", withExceptions = Gap.class)
-    void anHeirServesNoOldStateThoughNoBeatToldOfTheForgottenCommit() {
+    void anHeirServesNoOldStateThoughNoBeatOrEdgeCanTellOfTheForgottenCommit() {
         open(3, 1);
         assertThat(post()).isInstanceOf(Answer.Served.class);
         BoxMachine owner = owner();
@@ -566,6 +566,9 @@ class KnownGapsTest extends Incident {
 
         fleet.store().table().putBack(key, earlier);
         owner.powerOff();
+        edge().powerOff();
+        edge().wipe();
+        edge().start();
         var wokeWith = new HashSet<Long>();
         fleet.watch(new Observer() {
             @Override

@@ -216,6 +216,7 @@ class RollbackTest extends Incident {
         post();
         runFor(1.1);
         owner.powerOff();
+        theEdgeForgetsItsReplies();
         fleet.store().table().putBack(Binding.key(shop().slot()), earlier);
         runUntilShopLeaves(owner);
         runFor(2);
@@ -347,6 +348,7 @@ class RollbackTest extends Incident {
         StoredObject earlier = fleet.store().table().peek(key);
         long generation = shop().generation();
         post();
+        theEdgeForgetsItsReplies();
         runFor(4);
 
         fleet.store().table().putBack(key, earlier);
@@ -434,6 +436,12 @@ class RollbackTest extends Incident {
         runFor(10);
 
         itIsHaltedUntilRecovered();
+    }
+
+    /** Or it would find the loss out first, as in {@link ForgottenCommitTest}. */
+    private void theEdgeForgetsItsReplies() {
+        edge().wipe();
+        edge().start();
     }
 
     private void loseACommit() {

@@ -1,0 +1,100 @@
+package lamplighter.protocol.routing;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.link.BindingVersion;
+import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.state.roster.RosterFollower;
+import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.protocol.state.roster.Sequences;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest version of each binding that a visitor has had a reply from, through this edge (rule 3).
+ *
+ * <p>A box can confirm a commit and die before any beat tells of it. If the store then forgets that write, the bucket looks as if it
+ * had never been made, and only the edge that carried the reply knows better. It tells the heir before the claim, and checks each
+ * claim before it sends a request there.
+ */
+final class SeenVersions {
+    /** Beats tell of all but the last second or two. The disk is for a store that has lost those as well. */
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
+
+    private final Context context;
+    private final RosterFollower follower;
+    private final EdgeDisk disk;
+    private final Map<Integer, BindingVersion> bySlot = new ConcurrentHashMap<>();
+    private volatile boolean isSaved = true;
+    private boolean hasRecalled;
+
+    SeenVersions(Context context, RosterFollower follower, EdgeDisk disk) {
+        this.context = context;
+        this.follower = follower;
+        this.disk = disk;
+    }
+
+    /** Any thread may call, before the reply goes on to its visitor. */
+    void note(int slot, BindingVersion version) {
+        BindingVersion known = bySlot.get(slot);
+        if (known == null || version.isAfter(known)) {
+            bySlot.merge(slot, version, (was, next) -> next.isAfter(was) ? next : was);
+            isSaved = false;
+        }
+    }
+
+    /** Call it with each roster, before any box is heard. What an earlier run saved holds only until a recovery. */
+    void rosterRead() {
+        RosterHead head = follower.head();
+        if (head != null && !hasRecalled) {
+            hasRecalled = true;
+            disk.replies()
+                    .filter(saved -> saved.cluster().equals(head.cluster()) && saved.floor() == head.floor())
+                    .ifPresent(saved -> saved.versions().forEach(this::note));
+            context.after(SAVE_EVERY, this::save);
+        }
+    }
+
+    /** For the heir of these slots. Null if there is nothing to tell. */
+    @Nullable
+    Sequences of(Collection<Integer> slots) {
+        var sequences = new TreeMap<Integer, Long>();
+        for (int slot : slots) {
+            BindingVersion seen = sinceRecovery(slot);
+            if (seen != null) {
+                sequences.put(slot, seen.sequence());
+            }
+        }
+        return Sequences.of(follower.roster().floor(), sequences);
+    }
+
+    /** Proof that the slot was claimed from an older version than a visitor has seen, or null. */
+    @Nullable
+    String refute(ToEdge.Held held) {
+        BindingVersion seen = sinceRecovery(held.slot());
+        Long claim = held.claim();
+        return seen != null && claim != null && held.generation() > seen.generation() && claim <= seen.sequence()
+                ? "%s went back from write %d, which a visitor had seen, and was claimed"
+                        .formatted(Binding.key(held.slot()), seen.sequence())
+                : null;
+    }
+
+    /** A recovery accepts whatever the bucket holds, and puts every generation above its floor. */
+    private @Nullable BindingVersion sinceRecovery(int slot) {
+        BindingVersion seen = bySlot.get(slot);
+        return seen != null && seen.generation() > follower.roster().floor() ? seen : null;
+    }
+
+    private void save() {
+        RosterHead head = follower.head();
+        if (!isSaved && head != null) {
+            isSaved = true;
+            disk.keepReplies(new EdgeDisk.Replies(head.cluster(), head.floor(), new TreeMap<>(bySlot)));
+        }
+        context.after(SAVE_EVERY, this::save);
+    }
+}
