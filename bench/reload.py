@@ -13,7 +13,6 @@ import os
 import random
 import re
 import shutil
-import signal
 import socket
 import subprocess
 import sys
@@ -113,14 +112,7 @@ class Load:
 
 def upgrade(fleet: Fleet, node: Node) -> float:
     """Signals the process that was first started, and returns when another took over."""
-    log = next((fleet.out / "logs").glob(f"{node.name}.*"))
-    before = len(log.read_text())
-    os.kill(node.pids("agent")[0], signal.SIGUSR2)
-    deadline = time.monotonic() + 180
-    while "has taken over" not in (news := log.read_text()[before:]):
-        if "the upgrade failed" in news or time.monotonic() > deadline:
-            raise BrokenError(f"{node.name}: {news}")
-        time.sleep(0.05)
+    fleet.reload(node)
     return time.monotonic()
 
 

@@ -1,7 +1,9 @@
 """Upgrades a fleet on loopback from an older release to this checkout, under load, and checks every answer.
 
-It prints how long hostnames were dark. It exits 1 if a confirmed commit or a hostname is lost, a generation falls,
-a request fails outside the planned stop, that stop is over 60 s, or the older release is not shut out at the end.
+From format 3, nodes are upgraded one by one, and the format is raised while an old command and an old edge are paused.
+From an earlier format, the bucket is converted in a planned stop. It prints how long hostnames were dark. It exits 1
+if a confirmed commit or a hostname is lost, a generation falls, a request fails outside that stop, the stop is over
+60 s, or the older release is not shut out at the end.
 """
 
 import argparse
@@ -10,6 +12,7 @@ import http.client
 import json
 import os
 import random
+import signal
 import subprocess
 import sys
 import tempfile
@@ -27,6 +30,8 @@ NEW = client.LAUNCHER.parents[1]
 CLIENTS = 16
 SAMPLE = 320
 MOST_DARK_S = 60
+# It stores a field that format 3 lacks.
+NEW_CHANGE = ["hosts", "add", "new.example", "--request-id", "once"]
 
 
 class BrokenError(Exception):
@@ -80,6 +85,17 @@ class Fleet:
         if code := node.exiting().result(150):
             raise BrokenError(f"{node.name} exited with {code} after SIGTERM")
         self.start(NEW, node)
+
+    def reload(self, node: Node) -> None:
+        """Signals the process that was first started, and returns when another has taken over."""
+        log = next((self.out / "logs").glob(f"{node.name}.*"))
+        before = len(log.read_text())
+        os.kill(node.pids("agent")[0], signal.SIGUSR2)
+        deadline = time.monotonic() + 180
+        while "has taken over" not in (news := log.read_text()[before:]):
+            if "the upgrade failed" in news or time.monotonic() > deadline:
+                raise BrokenError(f"{node.name}: {news}")
+            time.sleep(0.05)
 
     def settle(self, release: Path, boxes: int) -> None:
         """Waits until that many boxes are members, and every hostname has a live owner."""
@@ -182,8 +198,51 @@ def exported(fleet: Fleet, release: Path) -> list[list[str]]:
     return sorted(row.split(",")[:2] for row in fleet.must(release, "hosts", "export").splitlines())
 
 
-def upgrade(fleet: Fleet, old: Path, load: Load) -> None:
-    """Takes the steps of docs/upgrading.md."""
+def roll(fleet: Fleet, old: Path, installed: Path, load: Load) -> None:
+    """Takes the steps of docs/upgrading.md, from format 3."""
+    load.await_round()
+    load.may_be_dark = False
+    stray = Node(fleet.processes, "edge", "stray", pool="pool-0")
+    fleet.start(old, stray)
+    installed.unlink()
+    installed.symlink_to(NEW)
+    nodes = random.sample([*fleet.edges, *fleet.boxes], len(fleet.edges) + len(fleet.boxes))
+    for node in nodes:
+        if fleet.run(NEW, "cluster", "upgrade").returncode == 0:
+            raise BrokenError(f"the format was raised before {node.name} knew it")
+        say(f"upgrading {node.name} in place")
+        fleet.reload(node)
+    if stray.name not in fleet.run(NEW, "cluster", "upgrade").stderr:
+        raise BrokenError("an old edge that still runs was not named")
+
+    names = "\n".join(f"late-{number}.example" for number in range(3000))
+    (fleet.out / "late.txt").write_text(names)
+    command = [str(old / "bin/lamplighter"), "hosts", "import", str(fleet.out / "late.txt")]
+    with stray.frozen("agent"), subprocess.Popen(command, env=fleet.env, stdout=subprocess.DEVNULL) as paused:
+        time.sleep(random.uniform(0.8, 2.5))
+        paused.send_signal(signal.SIGSTOP)
+        try:
+            say("raising the format, while an old command and an old edge are paused")
+            wait_until("the format is raised", lambda: fleet.run(NEW, "cluster", "upgrade").returncode == 0)
+            fleet.must(NEW, *NEW_CHANGE)
+            load.await_round()
+        finally:
+            paused.send_signal(signal.SIGCONT)
+    say(f"the old command exited with {paused.returncode}")
+    time.sleep(15)
+    fleet.must(NEW, *NEW_CHANGE)
+    if fleet.run(NEW, *NEW_CHANGE[:2], "other.example", *NEW_CHANGE[3:]).returncode == 0:
+        raise BrokenError("the request id was dropped: another change was taken under it")
+    for refused in ["hosts", "add", "late.example"], ["recover", "--none-cut-off"]:
+        if fleet.run(old, *refused).returncode == 0:
+            raise BrokenError(f"the old release can still run {refused}")
+    fleet.must(NEW, "hosts", "import", str(fleet.out / "late.txt"))
+    fleet.settle(NEW, len(fleet.boxes))
+    load.await_round()
+
+
+def convert(fleet: Fleet, old: Path, load: Load) -> None:
+    """Takes the steps of docs/upgrading.md, from format 1 or 2."""
     load.await_round()
     load.may_be_dark = False
     before = exported(fleet, old)
@@ -227,10 +286,15 @@ def main() -> int:
     fleet = Fleet(Path(tempfile.mkdtemp(prefix="lamplighter-upgrade-")), options.boxes)
     print(f"Logs are in {fleet.out}.", flush=True)
     with contextlib.closing(fleet.processes):
-        start_old(fleet, old, hostnames, options.set)
+        installed = fleet.out / "installed"
+        installed.symlink_to(old)
+        start_old(fleet, installed, hostnames, options.set)
         load = Load(random.sample(hostnames, min(SAMPLE, len(hostnames))), fleet.edges)
         try:
-            upgrade(fleet, old, load)
+            if "format 3" in fleet.must(old, "--version"):
+                roll(fleet, old, installed, load)
+            else:
+                convert(fleet, old, load)
         except (BrokenError, FleetError, TimeoutError) as error:
             load.failures.insert(0, repr(error))
         failures = list(load.failures)
