@@ -101,6 +101,9 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Azure Blob Storage as a second back end](azure.md)
 - [The store's engine](store-engine.md)
 - [Backups, and what a recovery may assume](backup-and-recovery.md)
+- [A restore into another bucket](restoring-elsewhere.md)
+- [Edges remember what visitors saw](edges-remember.md)
+- [Raising the format with no stop](format-4.md)
 - [Which of two copies a recovery keeps](two-copies-in-a-recovery.md)
 - [Sleeping through a recovery](sleeping-through-recovery.md)
 - [Moving to another bucket](moving-buckets.md)

@@ -15,5 +15,7 @@ Operators' writes could make up the number, so it is now that of the last write 
 **If the beat is forgotten too, there is no fix.** Take two histories. In one the owner dies just before a commit. In the other it makes any number of writes, confirms the commit and dies, and the store forgets those writes.
 The bucket is the same in both. The heir must serve in the first, even with no edge, so it serves in the second. Only the dead box's `--data` differs. A box of 0.6.0 tells of nothing.
 
+**Since 0.7.0 [edges remember](../edges-remember.md)** what their visitors saw, so that proof needs a commit that no surviving edge has carried.
+
 **Tests.** `RollbackTest.anHeirFindsItOutIfTheOwnerFirst`, and `forget.pml`. The case in `KnownGapsTest` is expected to fail.
 A first version of it compared the stored count a minute later, and missed the loss on 7 seeds. It now looks at the state with which the app wakes.

@@ -1,5 +1,7 @@
 # G185: a restore into an emptied target makes two fleets
 
+**Closed in 0.7.0.** A restore that cannot read its source now needs the operator's word. [The design](../restoring-elsewhere.md). The rest describes 0.6.1.
+
 **Found by** an independent test of the operator's tools, with real processes: `restore-into-an-emptied-target-makes-two-fleets`.
 
 **How it showed.** The mover died between beginning the move and freezing the roster. The target was emptied, and a backup restored into it. The old box served on from the source, and both fleets confirmed commits of one app.

@@ -1,4 +1,6 @@
-# G605: a rehearsed restore fences production out of its database (open)
+# G605: a rehearsed restore fences production out of its database
+
+**Closed in 0.7.0.** A restore into another bucket now refuses while the source runs, or makes a rehearsal whose apps reach nothing. [The design](../restoring-elsewhere.md). The rest describes 0.6.1.
 
 **Found by** an independent test of the operator's tools: `rehearsal-fences-production-out`.
 
