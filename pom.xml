@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>lamplighter</groupId>
   <artifactId>lamplighter-parent</artifactId>
-  <version>0.6.1</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Lamplighter</name>
   <description>Gives each hostname exactly one live box, through a shared bucket alone.</description>

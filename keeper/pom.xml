@@ -4,7 +4,7 @@
   <parent>
     <groupId>lamplighter</groupId>
     <artifactId>lamplighter-parent</artifactId>
-    <version>0.6.1</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>lamplighter-keeper</artifactId>
   <description>The file system of volumes, and the process that serves them to a box's containers through FUSE.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>lamplighter</groupId>
     <artifactId>lamplighter-parent</artifactId>
-    <version>0.6.1</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>lamplighter-protocol</artifactId>
   <description>The protocol: state machines that are handed time, randomness and a bucket.</description>

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>lamplighter</groupId>
       <artifactId>lamplighter-box</artifactId>
-      <version>0.6.1</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>lamplighter</groupId>
     <artifactId>lamplighter-parent</artifactId>
-    <version>0.6.1</version>
+    <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lamplighter-simulator</artifactId>
