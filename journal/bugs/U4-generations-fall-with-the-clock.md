@@ -15,6 +15,7 @@ That holds for every rule, so only an input that did not go back can help. The b
 |---|---|
 | Start above the operator's clock too | Generations would then run ahead of the store's clock whenever that machine is fast, and a second loss would lower them with no step at all. Waiting for the store's clock to catch up stalls `recover` for as long as the skew, and neither helps if both clocks have one source. |
 | Add a fixed margin | The forgotten recovery added it too. |
-| A flag that gives the floor | Only for an operator who knows of the step, and who can as well set the clock. |
+
+**Since 0.7.0** `recover --above N` gives such an input. It was first turned down, since whoever knows of the step can set the clock. But storage that fences knows the highest generation even when nobody knows the right time.
 
 **Test.** `ColdStartTest.generationsRiseThoughTheClockGoesBackWithTheDisk`, expected to fail.

@@ -22,4 +22,4 @@ request ids. Both come with a put that is made anyway. The last release that we 
 
 **Tests.** `DoctorTest.minioIsRefusedThoughItPassesEveryTest` and `andNoNodeStartsOnIt`, `HttpBucketTest.minioIsKnownBehindAProxyThatHidesItsName`, and `MinioIT`, which also passed with the name ignored.
 
-**Still open.** A proxy that also strips the ids hides it. `HttpBucketTest.andBehindOneThatHidesItsIdsToo` is expected to fail.
+**Still open.** A proxy that also strips the ids hides it. Since 0.7.0, `doctor` and the commands that make a cluster warn of a store that shows neither an id nor a known name. Asking would have stopped scripts on sound stores behind proxies. `HttpBucketTest.andBehindOneThatHidesItsIdsToo` is expected to fail.

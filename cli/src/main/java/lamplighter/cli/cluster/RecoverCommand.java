@@ -2,6 +2,7 @@ package lamplighter.cli.cluster;
 
 import lamplighter.operator.recovery.Recovery;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
@@ -13,12 +14,25 @@ import picocli.CommandLine.Command;
         },
         footer = "%nExample:%n  lamplighter recover --bucket s3://fleet")
 public final class RecoverCommand extends RecoveringCommand {
+    /** Generations must fit in 53 bits, with room to rise. */
+    private static final long HIGHEST = 1L << 52;
+
+    @Option(
+            names = "--above",
+            paramLabel = "N",
+            description =
+                    "A generation that your apps or their storage have seen. Give it if the store's clock may have gone back with its data.")
+    private long above;
+
     @Override
     protected int run() {
+        if (above < 0 || above > HIGHEST) {
+            throw wrongUsage("--above must be from 0 to " + HIGHEST);
+        }
         createBucket(node(), location());
         report(
                 "Recovered",
-                await(context -> Recovery.run(context, riders(), progress())),
+                await(context -> Recovery.run(context, riders(), above, progress())),
                 "if the bucket was restored from an older copy, the commits and the changes to hostnames"
                         + " made since then are lost too; it has forgotten them, so they cannot be listed");
         return 0;

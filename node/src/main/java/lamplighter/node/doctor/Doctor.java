@@ -39,15 +39,27 @@ public final class Doctor {
     private final Context context;
     private final Supplier<Retention> retention;
     private final BooleanSupplier isMinio;
+    private final BooleanSupplier isIdentified;
     private final Clock wallClock;
     private final Probe probe;
     private final String own;
 
     public Doctor(Node node, Clock wallClock) {
-        this(node.wholeBucket(), node.bucketAdmin()::retention, node.bucketAdmin()::isMinio, wallClock);
+        this(
+                node.wholeBucket(),
+                node.bucketAdmin()::retention,
+                node.bucketAdmin()::isMinio,
+                node.bucketAdmin()::isIdentified,
+                wallClock);
     }
 
-    Doctor(Context context, Supplier<Retention> retention, BooleanSupplier isMinio, Clock wallClock) {
+    Doctor(
+            Context context,
+            Supplier<Retention> retention,
+            BooleanSupplier isMinio,
+            BooleanSupplier isIdentified,
+            Clock wallClock) {
+        this.isIdentified = isIdentified;
         this.isMinio = isMinio;
         this.retention = retention;
         this.context = context;
@@ -135,9 +147,14 @@ public final class Doctor {
     }
 
     private Finding server() {
-        return isMinio.getAsBoolean()
-                ? Finding.failed("server", StoreCheck.MINIO)
-                : Finding.ok("server", "it is not a store that is known to be unsafe");
+        if (isMinio.getAsBoolean()) {
+            return Finding.failed("server", StoreCheck.MINIO);
+        }
+        return isIdentified.getAsBoolean()
+                ? Finding.ok("server", "it is not a store that is known to be unsafe")
+                : Finding.warning(
+                        "server",
+                        "its replies do not say which store it is. Make sure that it is not MinIO, which passes these tests and can lose commits");
     }
 
     private Finding reading() {

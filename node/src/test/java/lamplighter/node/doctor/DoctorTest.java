@@ -47,6 +47,7 @@ class DoctorTest {
 
     private Retention retention = new Retention(false, List.of());
     private boolean isMinio;
+    private boolean isIdentified = true;
 
     @AfterEach
     void stop() {
@@ -54,7 +55,7 @@ class DoctorTest {
     }
 
     private List<Finding> examine(FlawedBucket bucket, Clock clock) {
-        return new Doctor(context(bucket), () -> retention, () -> isMinio, clock).examine();
+        return new Doctor(context(bucket), () -> retention, () -> isMinio, () -> isIdentified, clock).examine();
     }
 
     private Context context(FlawedBucket bucket) {
@@ -79,6 +80,17 @@ class DoctorTest {
                 .singleElement()
                 .asString()
                 .contains("MinIO's releases");
+    }
+
+    @Test
+    void aStoreThatHidesWhichItIsGetsAWarning() {
+        isIdentified = false;
+
+        assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), Clock.systemUTC()))
+                .filteredOn(finding -> finding.check().equals("server"))
+                .singleElement()
+                .asString()
+                .contains("Make sure that it is not MinIO");
     }
 
     @Test

@@ -55,6 +55,7 @@ public final class Recovery {
     private final Session session;
     private final Context context;
     private final Progress progress;
+    private final long above;
     private final Halt halt;
     private final BeatFence fence;
     private final LossReport losses;
@@ -65,7 +66,8 @@ public final class Recovery {
     private StoreTime home = new StoreTime(0);
     private RosterChoices choices = RosterChoices.of(Roster.EMPTY);
 
-    private Recovery(Session session, Optional<Replacement> replacement, Progress progress) {
+    private Recovery(Session session, Optional<Replacement> replacement, long above, Progress progress) {
+        this.above = above;
         this.replacement = replacement;
         this.session = session;
         this.context = session.context();
@@ -76,12 +78,18 @@ public final class Recovery {
     }
 
     public static CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
-        return Session.once(context, session -> new Recovery(session, Optional.empty(), progress).run(policy));
+        return run(context, policy, 0, progress);
+    }
+
+    /** @param above a generation that the operator knows of, and that the bucket and its clock may have forgotten */
+    public static CompletableFuture<Result> run(Context context, RiderPolicy policy, long above, Progress progress) {
+        return Session.once(context, session -> new Recovery(session, Optional.empty(), above, progress).run(policy));
     }
 
     public static CompletableFuture<Result> replacing(
             Context context, Replacement replacement, RiderPolicy policy, Progress progress) {
-        return Session.once(context, session -> new Recovery(session, Optional.of(replacement), progress).run(policy));
+        return Session.once(
+                context, session -> new Recovery(session, Optional.of(replacement), 0, progress).run(policy));
     }
 
     /** Call it once the operator has been told of the result. Until then, later recoveries repeat its losses. */
@@ -189,6 +197,7 @@ public final class Recovery {
                 .thenCompose(_ -> Futures.object(context, Testimony.KEY))
                 .thenCompose(testimony -> {
                     LongStream.of(
+                                    above,
                                     choices.epoch(),
                                     requireNonNull(halt.written()).revision(),
                                     session.rosters().roster().generations(),

@@ -135,6 +135,23 @@ class ColdStartTest {
     }
 
     @Test
+    void theyDoIfTheOperatorNamesTheHighest() {
+        Runnable oldDisk = world.backUp();
+        world.runFor(Duration.ofMinutes(5));
+        cluster.recover();
+        long forgotten = cluster.serving(SHOP).generation();
+        cluster.shutDown("a");
+        oldDisk.run();
+        world.setClockStep(Duration.ofMinutes(-10));
+
+        world.await(Recovery.run(world.context("operator"), RiderPolicy.NONE_CUT_OFF, forgotten, Progress.NONE));
+        cluster.startBoxes("fresh");
+
+        assertThat(cluster.serving(SHOP).generation()).isGreaterThan(forgotten);
+        assertThat(cluster.state(SHOP)).isEqualTo("orders");
+    }
+
+    @Test
     void andThoughARecoveredBucketIsEmptiedAndTakenForANewOne() {
         cluster.recover();
         long forgotten = cluster.serving(SHOP).generation();

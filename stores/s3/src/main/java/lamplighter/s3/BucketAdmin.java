@@ -38,6 +38,7 @@ public final class BucketAdmin {
     private final Caller caller;
     private final Executor loop;
     private volatile boolean minio;
+    private volatile boolean identified;
 
     BucketAdmin(StoreConfig config, Caller caller, Executor loop) {
         this.config = config;
@@ -63,7 +64,15 @@ public final class BucketAdmin {
         return minio;
     }
 
+    /** Whether some reply to a put has shown which store this is. Any thread may ask. */
+    public boolean isIdentified() {
+        return identified;
+    }
+
     void notePut(Reply reply) {
+        if (!identified && !reply.hidesItsStore()) {
+            identified = true;
+        }
         if (reply.isFromMinio()) {
             minio = true;
         }

@@ -100,6 +100,15 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         return server.equals("MinIO") || (MINIO_IDS.matcher(ids).matches() && !server.contains("AIStor"));
     }
 
+    /** Whether it could be MinIO's behind a proxy that strips the ids. A store that never sent them is known only by its name. */
+    boolean hidesItsStore() {
+        String server = headers.get(HttpHeaderNames.SERVER, "");
+        return !headers.contains("x-amz-id-2")
+                && !headers.contains("x-ms-request-id")
+                && !server.startsWith("SeaweedFS")
+                && !server.equals("Lamplighter");
+    }
+
     private boolean hasRequestId() {
         return headers.contains("x-amz-request-id") || headers.contains("x-ms-request-id");
     }

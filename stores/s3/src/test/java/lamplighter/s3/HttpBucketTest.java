@@ -375,6 +375,17 @@ class HttpBucketTest {
         assertThat(client.admin().isMinio()).isEqualTo(isMinio);
     }
 
+    @Test
+    void aStoreIsIdentifiedOnlyByAnIdOrAKnownName() {
+        server.script = _ -> error(404, "NoSuchKey", "Server: nginx");
+        client.create();
+        assertThat(client.admin().isIdentified()).isFalse();
+
+        server.script = _ -> error(404, "NoSuchKey", "Server: nginx", "x-amz-id-2: abc");
+        client.create();
+        assertThat(client.admin().isIdentified()).isTrue();
+    }
+
     /** Only its own error codes are left to know it by. */
     @Test
     @ExpectedToFail(value = "journal/bugs/U5-minio-passes-the-doctor.md", withExceptions = AssertionError.class)

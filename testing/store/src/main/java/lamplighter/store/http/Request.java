@@ -154,6 +154,7 @@ final class Request implements Exchange {
     @Override
     public void send(FullHttpResponse response) {
         response.headers()
+                .set("Server", "Lamplighter")
                 .set("Date", DateFormatter.format(Date.from(shared.clock().instant())))
                 .set(
                         "x-amz-request-id",
