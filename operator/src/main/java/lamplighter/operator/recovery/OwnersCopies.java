@@ -120,6 +120,7 @@ public final class OwnersCopies {
                 .read(slot)
                 .thenCompose(stored -> SlotContents.current(session, stored.binding()))
                 .thenCompose(contents -> repair(session, orders, contents))
+                .thenAccept(_ -> {})
                 .exceptionally(failure ->
                         passOver(failure, OperatorException.Kind.UNUSABLE, OperatorException.Kind.UNAVAILABLE));
     }
@@ -149,7 +150,7 @@ public final class OwnersCopies {
                                         : repair(session, orders, later)));
     }
 
-    private static <T> @Nullable T passOver(Throwable failure, OperatorException.Kind... kinds) {
+    private static @Nullable Void passOver(Throwable failure, OperatorException.Kind... kinds) {
         if (Futures.cause(failure) instanceof OperatorException refusal
                 && List.of(kinds).contains(refusal.kind())) {
             return null;
