@@ -162,7 +162,6 @@ public final class TestCluster {
         return world.await(changes.remove(List.of(hostnames), Progress.NONE));
     }
 
-    /** The live hostnames. */
     /** Makes the catalog forget a deleted app, as it does in time: a later app of that name in the same slot takes its row. */
     public void forgetDeleted(String name, AppId id) {
         while (catalog().named(name).stream()
@@ -172,6 +171,7 @@ public final class TestCluster {
         }
     }
 
+    /** The live hostnames. */
     public List<HostRow> rows() {
         return HostRow.among(catalog().rows().toList()).stream()
                 .filter(HostRow::isLive)
