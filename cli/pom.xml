@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-keeper</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
       <artifactId>lamplighter-edge</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -22,6 +22,7 @@ import lamplighter.drill.CheckCommand;
 import lamplighter.drill.DrillCommand;
 import lamplighter.drill.fleet.FleetCommand;
 import lamplighter.edge.EdgeCommand;
+import lamplighter.keeper.KeeperCommand;
 import lamplighter.node.doctor.DoctorCommand;
 import lamplighter.runner.guard.GuardCommand;
 import lamplighter.store.StoreCommand;
@@ -50,6 +51,7 @@ final class Commands {
             "box",
             "box-group",
             "guard",
+            "keeper",
             "drill",
             "check",
             "fleet",
@@ -86,6 +88,7 @@ final class Commands {
             case "box" -> new BoxCommand();
             case "box-group" -> new BoxGroupCommand();
             case "guard" -> new GuardCommand();
+            case "keeper" -> new KeeperCommand();
             case "drill" -> new DrillCommand();
             case "check" -> new CheckCommand();
             case "fleet" -> new FleetCommand();

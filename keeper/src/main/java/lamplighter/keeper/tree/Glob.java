@@ -16,9 +16,11 @@ final class Glob {
 
     Glob(String pattern) {
         String whole = (pattern.startsWith("/") ? "" : ANY_DEPTH + "/") + pattern + "/" + ANY_DEPTH;
-        parts = List.of(whole.split("/", -1)).stream()
-                .filter(part -> !part.isEmpty())
-                .toList();
+        parts = pattern.isEmpty()
+                ? List.of()
+                : List.of(whole.split("/", -1)).stream()
+                        .filter(part -> !part.isEmpty())
+                        .toList();
     }
 
     boolean matches(List<String> path) {

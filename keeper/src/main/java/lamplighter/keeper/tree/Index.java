@@ -67,11 +67,11 @@ public final class Index {
      * @param layers the bytes of {@link #layersOf}
      * @param clock gives files their times
      */
-    public static Index read(byte[] root, byte[] layers, Quota quota, LongSupplier clock) throws Damage {
+    public static Index read(byte[] root, byte[] layers, LongSupplier clock) throws Damage {
         if (root.length == 0) {
-            return new Index(Tree.empty(quota, clock), new ArrayList<>());
+            return new Index(Tree.empty(clock), new ArrayList<>());
         }
-        var tree = new Tree(quota, clock);
+        var tree = new Tree(clock);
         try {
             var last = new Unpacker(root);
             List<ObjectId> objects = objectsOf(last);

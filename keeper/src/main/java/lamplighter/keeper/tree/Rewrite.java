@@ -80,11 +80,6 @@ public final class Rewrite {
         return new Rewrite(tree, handles);
     }
 
-    /** Of the new pack. */
-    public int size() {
-        return size;
-    }
-
     /** What the new pack is made of. */
     public List<Piece> pieces() {
         return moves.stream().map(Move::piece).toList();

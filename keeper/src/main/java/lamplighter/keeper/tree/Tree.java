@@ -30,7 +30,7 @@ public final class Tree {
 
     private final FileData data = new FileData(this);
     private final LongSupplier clock;
-    private Quota quota;
+    private Quota quota = new Quota(1, 1);
 
     /** What a rename does about a name that exists. */
     public enum Renaming {
@@ -40,13 +40,12 @@ public final class Tree {
     }
 
     /** With no root yet. */
-    Tree(Quota quota, LongSupplier clock) {
-        this.quota = quota;
+    Tree(LongSupplier clock) {
         this.clock = clock;
     }
 
-    static Tree empty(Quota quota, LongSupplier clock) {
-        var tree = new Tree(quota, clock);
+    static Tree empty(LongSupplier clock) {
+        var tree = new Tree(clock);
         var root = new Folder(Inode.FOLDER | 0755);
         root.names = 1;
         tree.add(root, Owner.ROOT);
@@ -82,7 +81,7 @@ public final class Tree {
         return quota;
     }
 
-    /** A tree that is over its new quota keeps all that it has. */
+    /** Until it is set, there is no room. A tree that is over its new quota keeps all that it has. */
     public void setQuota(Quota newQuota) {
         quota = newQuota;
     }

@@ -1,0 +1,52 @@
+package lamplighter.keeper;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What the keeper says of a volume. A mark is {@link lamplighter.volume.Mark#sequence}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public sealed interface FromKeeper {
+    int handle();
+
+    /** The tree is in memory. This comes again if the volume was found changed before it was mounted. */
+    record Loaded(int handle) implements FromKeeper {}
+
+    record Opened(int handle, long mark) implements FromKeeper {}
+
+    /** One {@link Unmounted} or the end follows. */
+    record Mounted(int handle) implements FromKeeper {}
+
+    /** The volume is unharmed, and may be mounted again. */
+    record NotMounted(int handle, String reason) implements FromKeeper {}
+
+    /** That many changes are in the bucket. It also follows the saves that the keeper makes unasked. */
+    record Saved(int handle, long changes, long mark) implements FromKeeper {}
+
+    /** As ordered, or because the namespace has gone. The last save has begun, and is done once a {@link Saved} covers these changes. */
+    record Unmounted(int handle, long changes) implements FromKeeper {}
+
+    /**
+     * All are zero until the volume is loaded.
+     *
+     * @param bytes what counts against the quota
+     * @param storedBytes the objects that it has in the bucket, without snapshots
+     * @param memoryBytes an estimate for its tree
+     */
+    record Status(int handle, long bytes, int files, long storedBytes, long memoryBytes) implements FromKeeper {}
+
+    /** @param mark of its last save or its opening, or 0 if it was never opened */
+    record Ended(int handle, Cause cause, String reason, long mark) implements FromKeeper {}
+
+    enum Cause {
+        /** As ordered, with everything saved. */
+        CLOSED,
+        ABANDONED,
+        /** Another owner has opened it. */
+        SUPERSEDED,
+        /** The head or an object is missing, corrupt or too old. The reason names it. */
+        STATE_LOST,
+        /** It was mounted before it was opened, and has changed since it was loaded. Nothing of that run was saved. */
+        OUTDATED,
+        /** An order was wrong, the box is short of something, or the keeper has a bug. */
+        FAILED
+    }
+}

@@ -1,0 +1,93 @@
+package lamplighter.keeper;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lamplighter.keeper.cache.DiskCache;
+import lamplighter.keeper.loop.Loop;
+import lamplighter.node.BootClock;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.volume.VolumeId;
+import lamplighter.volume.VolumeStore;
+
+/** Hands each order to its volume's thread, so that no volume's work or trouble holds up another's orders. */
+public final class Keeper {
+    private static final System.Logger LOG = System.getLogger(Keeper.class.getName());
+
+    /** Each has a thread and up to two descriptors. */
+    private static final int MOST_VOLUMES = 2048;
+
+    private final Function<Scheduler, Context> bucket;
+    private final DiskCache cache;
+    private final Consumer<FromKeeper> out;
+    private final Map<Integer, KeptVolume> volumes = new ConcurrentHashMap<>();
+    private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
+
+    /**
+     * @param bucket gives a context whose replies come on that scheduler
+     * @param out called on many threads, and must not block
+     */
+    public Keeper(Function<Scheduler, Context> bucket, DiskCache cache, Consumer<FromKeeper> out) {
+        this.bucket = bucket;
+        this.cache = cache;
+        this.out = out;
+    }
+
+    /** From one thread at a time. */
+    public void obey(ToKeeper order) {
+        switch (order) {
+            case ToKeeper.Lease lease -> leaseEnd = new LocalTick(lease.untilNanos());
+            case ToKeeper.Load load -> load(load);
+            case ToKeeper.Erase erase ->
+                Thread.ofPlatform().daemon().name("erase").start(() -> erase(erase.volume()));
+            case ToKeeper.ForVolume forVolume -> {
+                KeptVolume volume = volumes.get(forVolume.handle());
+                if (volume != null) {
+                    volume.submit(forVolume);
+                }
+            }
+        }
+    }
+
+    private void load(ToKeeper.Load order) {
+        if (volumes.containsKey(order.handle())) {
+            LOG.log(
+                    Level.ERROR,
+                    "handle " + order.handle() + " is in use, so volume " + order.volume() + " is not loaded");
+            return;
+        }
+        try {
+            if (volumes.size() >= MOST_VOLUMES) {
+                throw new IOException("the keeper has " + MOST_VOLUMES + " volumes already");
+            }
+            var id = new VolumeId(order.volume());
+            var loop = new Loop("volume-" + order.handle());
+            var store = new VolumeStore(bucket.apply(loop), id);
+            var volume = new KeptVolume(order, loop, store, cache.open(id), this::isLeaseRunning, this::tell);
+            volumes.put(order.handle(), volume);
+            volume.start();
+        } catch (IOException | IllegalArgumentException e) {
+            out.accept(new FromKeeper.Ended(order.handle(), FromKeeper.Cause.FAILED, e.toString(), 0));
+        }
+    }
+
+    private void erase(String volume) {
+        cache.erase(new VolumeId(volume));
+    }
+
+    private boolean isLeaseRunning() {
+        return BootClock.now().isBefore(leaseEnd);
+    }
+
+    private void tell(FromKeeper news) {
+        if (news instanceof FromKeeper.Ended) {
+            volumes.remove(news.handle());
+        }
+        out.accept(news);
+    }
+}

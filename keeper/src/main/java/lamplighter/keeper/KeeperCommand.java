@@ -1,0 +1,60 @@
+package lamplighter.keeper;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.concurrent.Callable;
+import lamplighter.keeper.bucket.BucketClient;
+import lamplighter.keeper.cache.DiskCache;
+import lamplighter.node.BucketOptions;
+import lamplighter.node.LogOptions;
+import lamplighter.node.MessagePipe;
+import lamplighter.node.Signals;
+import lamplighter.node.SizeConverter;
+import lamplighter.node.upgrade.Installation;
+import lamplighter.protocol.kernel.Events;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The keeper's process. It ends with its parent, and no signal short of SIGKILL ends it sooner: apps that are stopping still write. */
+@Command(name = "keeper", hidden = true, description = "Serves a box's volumes to its containers.")
+public final class KeeperCommand implements Callable<Integer> {
+    private static final System.Logger LOG = System.getLogger(KeeperCommand.class.getName());
+
+    @Option(names = "--cache", required = true, paramLabel = "DIR", description = "A folder for the cache alone.")
+    private Path cache;
+
+    @Option(
+            names = "--cache-size",
+            required = true,
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "The most that the cache holds.")
+    private long cacheBytes;
+
+    @Mixin
+    private BucketOptions bucket;
+
+    @Mixin
+    private LogOptions log;
+
+    @Override
+    public Integer call() throws IOException {
+        for (String signal : List.of("TERM", "INT", "HUP", "USR2")) {
+            Signals.handle(signal, () -> {});
+        }
+        log.install(Clock.systemUTC());
+        Installation.keepOwnCode();
+        Events events = (_, message) -> LOG.log(Level.INFO, message);
+        var pipe = new MessagePipe<FromKeeper>(0, 1);
+        try (var client = new BucketClient(bucket.config())) {
+            var keeper = new Keeper(loop -> client.context(loop, events), new DiskCache(cache, cacheBytes), pipe::send);
+            pipe.open(ToKeeper.class, keeper::obey);
+            pipe.broken().join();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,320 @@
+package lamplighter.keeper;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import lamplighter.keeper.FromKeeper.Cause;
+import lamplighter.keeper.cache.Shelf;
+import lamplighter.keeper.loop.Loop;
+import lamplighter.keeper.tree.Progress;
+import lamplighter.keeper.tree.Tree;
+import lamplighter.keeper.tree.Usage;
+import lamplighter.volume.Ending;
+import lamplighter.volume.Mark;
+import lamplighter.volume.Volume;
+import lamplighter.volume.VolumeStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One volume in the keeper, from its {@code Load} to its end. It carries out orders on the volume's thread.
+ *
+ * <pre>
+ * loading ──▶ loaded ──▶ opened ──▶ closing ──▶ ended       and from any of these, ended
+ *             └── may be mounted, by one run at a time ──┘
+ * </pre>
+ *
+ * An order to mount waits until the volume is loaded, and one to save until it is opened.
+ */
+final class KeptVolume implements Loader.Listener, Mounting.Host {
+    private static final System.Logger LOG = System.getLogger(KeptVolume.class.getName());
+
+    /** What an early run may write before it waits for the opening. */
+    private static final long MOST_UNOPENED_BYTES = 16 << 20;
+
+    private final ToKeeper.Load load;
+    private final Loop loop;
+    private final Shelf shelf;
+    private final Loader loader;
+    private final Consumer<FromKeeper> out;
+    private final int handle;
+    private @Nullable Counters counters;
+    private Loader.@Nullable Loaded loaded;
+    private @Nullable Saver saver;
+    private ToKeeper.@Nullable Mount nextMount;
+    private @Nullable Mounting mounting;
+    private @Nullable Runnable awaitingRoom;
+
+    /** The most that was asked to be saved before the opening, or -1. */
+    private long wantedEarly = -1;
+
+    /** How many changes the last save must cover. */
+    private long closingAt = Long.MAX_VALUE;
+
+    private boolean wasMounted;
+    private boolean isClosing;
+    private boolean hasEnded;
+
+    KeptVolume(
+            ToKeeper.Load load,
+            Loop loop,
+            VolumeStore store,
+            Shelf shelf,
+            BooleanSupplier leaseRunning,
+            Consumer<FromKeeper> out) {
+        this.load = load;
+        this.loop = loop;
+        this.shelf = shelf;
+        this.out = out;
+        handle = load.handle();
+        loader = new Loader(store, shelf, leaseRunning, this);
+    }
+
+    void start() {
+        loop.execute(() -> {
+            try {
+                counters = Counters.create(Path.of(load.counters()));
+                loader.read(new Mark(load.floor()));
+            } catch (IOException e) {
+                end(Cause.FAILED, "its counters cannot be made: " + e);
+            }
+        });
+        loop.start(bug -> {
+            LOG.log(Level.ERROR, "volume " + load.volume() + " failed", bug);
+            end(Cause.FAILED, bug.toString());
+        });
+    }
+
+    /** From any thread. */
+    void submit(ToKeeper.ForVolume order) {
+        loop.execute(() -> {
+            switch (order) {
+                case ToKeeper.Open open -> loader.open(open);
+                case ToKeeper.Mount mount -> mount(mount);
+                case ToKeeper.Save save -> save(save.changes());
+                case ToKeeper.Unmount _ -> unmount();
+                case ToKeeper.Close _ -> close();
+                case ToKeeper.Abandon _ -> end(Cause.ABANDONED, "as ordered");
+                case ToKeeper.Ask _ -> tell(status());
+            }
+        });
+    }
+
+    @Override
+    public void loaded(Loader.@Nullable Loaded now) {
+        loaded = now;
+        if (now != null) {
+            tell(new FromKeeper.Loaded(handle));
+            mountNext();
+        }
+    }
+
+    @Override
+    public void opened(Volume volume, Loader.Loaded tree) {
+        if (hasEnded) {
+            return;
+        }
+        shelf.keepOnly(volume.objects());
+        saver = new Saver(volume, tree, loop, this::saved);
+        saver.start(this::end);
+        if (counters != null) {
+            counters.setSaved(0);
+        }
+        tell(new FromKeeper.Opened(handle, volume.mark().sequence()));
+        if (wantedEarly >= 0) {
+            save(wantedEarly);
+        }
+        offerRoom();
+    }
+
+    @Override
+    public boolean isInUse() {
+        return wasMounted;
+    }
+
+    private void mount(ToKeeper.Mount order) {
+        if (nextMount != null || mounting != null || isClosing) {
+            tell(new FromKeeper.NotMounted(handle, isClosing ? "it is being closed" : "it is mounted already"));
+        } else {
+            nextMount = order;
+            mountNext();
+        }
+    }
+
+    private void mountNext() {
+        if (nextMount != null && loaded != null) {
+            wasMounted = true;
+            mounting = new Mounting(nextMount, loaded, loop, this);
+            nextMount = null;
+            mounting.start();
+        }
+    }
+
+    @Override
+    public void mounted() {
+        if (saver != null) {
+            saver.wake();
+        }
+        tell(new FromKeeper.Mounted(handle));
+    }
+
+    @Override
+    public void refuse(String reason) {
+        release();
+        tell(new FromKeeper.NotMounted(handle, reason));
+    }
+
+    @Override
+    public void unmount() {
+        if (mounting != null && mounting.isMounted()) {
+            mounting.drain();
+            release();
+            long changes = changes();
+            tell(new FromKeeper.Unmounted(handle, changes));
+            save(changes);
+            if (saver != null && !isClosing && !hasEnded) {
+                saver.rest();
+            }
+        } else if (mounting != null || nextMount != null) {
+            refuse("it was unmounted first");
+        }
+    }
+
+    private void release() {
+        nextMount = null;
+        if (mounting != null && loaded != null) {
+            mounting.close();
+            mounting = null;
+            loaded.index().tree().forgetAll();
+            changed();
+        }
+    }
+
+    private void close() {
+        if (!isClosing) {
+            isClosing = true;
+            unmount();
+            closingAt = changes();
+            save(closingAt);
+        }
+    }
+
+    private void save(long changes) {
+        if (hasEnded) {
+            return;
+        }
+        if (saver == null) {
+            wantedEarly = Math.max(wantedEarly, changes);
+        } else if (Math.min(changes, changes()) <= saver.volume().saved()) {
+            saved();
+        } else {
+            saver.save(changes);
+        }
+    }
+
+    private void saved() {
+        if (saver != null && counters != null) {
+            Volume volume = saver.volume();
+            counters.setSaved(volume.saved());
+            tell(new FromKeeper.Saved(handle, volume.saved(), volume.mark().sequence()));
+            if (volume.saved() >= closingAt) {
+                end(Cause.CLOSED, "as ordered");
+            }
+        }
+    }
+
+    @Override
+    public void changed() {
+        if (loaded != null && counters != null) {
+            Progress progress = loaded.index().tree().progress();
+            counters.setChanges(progress.written(), progress.synced());
+            if (saver != null) {
+                saver.changed();
+            }
+        }
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return saver != null
+                ? saver.hasRoom()
+                : loaded == null || loaded.index().tree().unsentBytes() < MOST_UNOPENED_BYTES;
+    }
+
+    @Override
+    public void awaitRoom(Runnable task) {
+        awaitingRoom = task;
+        offerRoom();
+    }
+
+    private void offerRoom() {
+        Runnable task = awaitingRoom;
+        if (task != null && saver != null) {
+            awaitingRoom = null;
+            saver.volume().awaitRoom(task);
+        } else if (task != null && hasRoom()) {
+            awaitingRoom = null;
+            task.run();
+        }
+    }
+
+    private long changes() {
+        return loaded == null ? 0 : loaded.index().tree().progress().due();
+    }
+
+    private FromKeeper.Status status() {
+        if (loaded == null) {
+            return new FromKeeper.Status(handle, 0, 0, 0, 0);
+        }
+        Tree tree = loaded.index().tree();
+        Usage usage = tree.usage();
+        long stored = tree.storedBytes() + loaded.index().storedBytes();
+        return new FromKeeper.Status(handle, usage.bytes(), usage.files(), stored, usage.memory());
+    }
+
+    @Override
+    public void end(Ending ending) {
+        Cause cause = switch (ending) {
+            case Ending.Superseded _ -> Cause.SUPERSEDED;
+            case Ending.StateLost _ -> Cause.STATE_LOST;
+            case Ending.Closed _ -> Cause.ABANDONED;
+        };
+        end(cause, ending.reason());
+    }
+
+    @Override
+    public void end(Cause cause, String reason) {
+        if (hasEnded) {
+            return;
+        }
+        hasEnded = true;
+        if (counters != null) {
+            // Before any call fails: an app may take an unreadable file for an empty one, and say so.
+            if (cause != Cause.CLOSED) {
+                counters.setChanges(Long.MAX_VALUE, Long.MAX_VALUE);
+            }
+            counters.close();
+            counters = null;
+            Path.of(load.counters()).toFile().delete();
+        }
+        if (mounting != null) {
+            mounting.close();
+        }
+        loader.close();
+        loop.stop();
+        shelf.close();
+        long mark = 0;
+        if (saver != null) {
+            mark = saver.volume().mark().sequence();
+            saver.volume().close();
+        }
+        out.accept(new FromKeeper.Ended(handle, cause, reason, mark));
+    }
+
+    private void tell(FromKeeper news) {
+        if (!hasEnded) {
+            out.accept(news);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package lamplighter.keeper;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import lamplighter.keeper.fuse.Backing;
+import lamplighter.keeper.fuse.Session;
+import lamplighter.keeper.loop.Loop;
+import lamplighter.keeper.tree.Errno;
+import lamplighter.keeper.tree.Piece;
+import lamplighter.keeper.tree.Refusal;
+import lamplighter.keeper.tree.Tree;
+import lamplighter.volume.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** One run's use of a volume: its folders are filled, and then it is mounted. */
+final class Mounting implements Backing {
+    /** The volume. */
+    interface Host {
+        void changed();
+
+        boolean hasRoom();
+
+        /** Runs the task once little enough waits to be uploaded, which may be at once. */
+        void awaitRoom(Runnable task);
+
+        void mounted();
+
+        void refuse(String reason);
+
+        void unmount();
+    }
+
+    private final ToKeeper.Mount order;
+    private final Loader.Loaded loaded;
+    private final Loop loop;
+    private final Host host;
+    private final Tree tree;
+    private @Nullable Session session;
+    private boolean isClosed;
+
+    Mounting(ToKeeper.Mount order, Loader.Loaded loaded, Loop loop, Host host) {
+        this.order = order;
+        this.loaded = loaded;
+        this.loop = loop;
+        this.host = host;
+        tree = loaded.index().tree();
+    }
+
+    void start() {
+        tree.setQuota(order.quota());
+        tree.progress().setLazy(order.lazy().stream().map(Seeding::asBytes).toList());
+        loaded.hot().newRun();
+        proceed(new Seeding(tree, order.folders(), order.user()));
+    }
+
+    boolean isMounted() {
+        return session != null;
+    }
+
+    void drain() {
+        if (session != null) {
+            session.drain();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        if (session != null) {
+            session.close();
+        }
+    }
+
+    private void proceed(Seeding seeding) {
+        if (isClosed) {
+            return;
+        }
+        try {
+            boolean hasMore = seeding.step();
+            host.changed();
+            if (hasMore) {
+                host.awaitRoom(() -> loop.execute(() -> proceed(seeding)));
+            } else {
+                session = new Session(Path.of(order.namespace()), Path.of(order.path()), order.ids(), loop, tree, this);
+                host.mounted();
+            }
+        } catch (Refusal refusal) {
+            host.refuse(
+                    refusal.errno() == Errno.ENOSPC
+                            ? "what the image has in the volume's folders does not fit its quota"
+                            : "a folder of the volume cannot be made: " + refusal.errno());
+        } catch (IOException | InvalidPathException e) {
+            host.refuse(e.toString());
+        }
+    }
+
+    @Override
+    public List<Piece> fillFromCache(List<Piece> pieces, ByteBuffer out) {
+        pieces.forEach(piece -> loaded.hot().read(piece.object()));
+        return loaded.objects().fillFromCache(pieces, out);
+    }
+
+    @Override
+    public void fetch(List<Piece> pieces, ByteBuffer out, Runnable filled) {
+        loaded.objects().fetch(pieces, out, filled);
+    }
+
+    @Override
+    public void prefetch(Collection<ObjectId> objects) {
+        loaded.objects().prefetch(objects);
+    }
+
+    @Override
+    public void changed() {
+        host.changed();
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return host.hasRoom();
+    }
+
+    @Override
+    public void unmounted() {
+        host.unmount();
+    }
+}

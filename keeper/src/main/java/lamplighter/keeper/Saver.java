@@ -1,0 +1,181 @@
+package lamplighter.keeper;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import lamplighter.keeper.tree.Index;
+import lamplighter.keeper.tree.ObjectSink;
+import lamplighter.keeper.tree.Rewrite;
+import lamplighter.keeper.tree.Tree;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.volume.Contents;
+import lamplighter.volume.Ending;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.SaveResult;
+import lamplighter.volume.StoredObject;
+import lamplighter.volume.Volume;
+
+/**
+ * Keeps an opened volume's tree in the bucket: it saves when asked, and otherwise within seconds, and it cleans.
+ *
+ * <p>A write alone starts no save. One that began in the middle of a request would make the reply wait for a second.
+ */
+final class Saver implements Contents, ObjectSink {
+    private static final Duration UNASKED_AFTER = Duration.ofSeconds(5);
+
+    /** Beyond this and twice what it may hold, a volume's writes wait for cleaning. */
+    private static final long SPARE_STORED_BYTES = 32 << 20;
+
+    private final Volume volume;
+    private final Index index;
+    private final Tree tree;
+    private final VolumeObjects objects;
+    private final HotObjects hot;
+    private final Scheduler scheduler;
+    private final Runnable saved;
+    private Rewrite.Effort effort = Rewrite.Effort.PATIENT;
+    private long wanted;
+    private boolean isSaving;
+    private boolean isCleaning;
+    private boolean isUpkeepPlanned;
+
+    /** @param saved told after each save */
+    Saver(Volume volume, Loader.Loaded loaded, Scheduler scheduler, Runnable saved) {
+        this.volume = volume;
+        this.scheduler = scheduler;
+        this.saved = saved;
+        index = loaded.index();
+        tree = index.tree();
+        objects = loaded.objects();
+        hot = loaded.hot();
+    }
+
+    void start(Consumer<Ending> ended) {
+        Set<ObjectId> used = index.objects();
+        Set<ObjectId> named = volume.objects();
+        for (ObjectId object : used) {
+            if (!named.contains(object)) {
+                ended.accept(
+                        new Ending.StateLost("the index needs object " + object + ", which the head does not name"));
+                return;
+            }
+        }
+        // These were kept for files that were deleted while open, or made by cleaning that was cut short.
+        for (ObjectId object : List.copyOf(named)) {
+            if (!used.contains(object)) {
+                drop(object);
+                tree.progress().countUpkeep();
+            }
+        }
+        volume.attach(this, ended);
+        tree.flush(this);
+        planUpkeep();
+    }
+
+    Volume volume() {
+        return volume;
+    }
+
+    /** Whether the app may go on. Cleaning is under way or planned whenever it is what they wait for. */
+    boolean hasRoom() {
+        long allowed = Math.max(tree.quota().bytes(), tree.usage().bytes());
+        return volume.hasRoom() && (tree.storedBytes() - SPARE_STORED_BYTES) / 2 <= allowed;
+    }
+
+    /** Call it after anything that may have changed the tree. */
+    void changed() {
+        tree.flush(this);
+        if (changes() > volume.saved()) {
+            planUpkeep();
+        }
+    }
+
+    private void planUpkeep() {
+        if (!isUpkeepPlanned) {
+            isUpkeepPlanned = true;
+            scheduler.after(UNASKED_AFTER, () -> {
+                isUpkeepPlanned = false;
+                save(changes());
+                clean();
+            });
+        }
+    }
+
+    void save(long changes) {
+        wanted = Math.max(wanted, Math.min(changes, changes()));
+        if (!isSaving && wanted > volume.saved()) {
+            isSaving = true;
+            volume.save(wanted, result -> {
+                isSaving = false;
+                if (result instanceof SaveResult.Saved) {
+                    save(wanted);
+                    saved.run();
+                }
+            });
+        }
+    }
+
+    /** An app is using the volume. */
+    void wake() {
+        effort = Rewrite.Effort.PATIENT;
+        planUpkeep();
+    }
+
+    /** No app is, so what is cleaned now stays clean. */
+    void rest() {
+        effort = Rewrite.Effort.THOROUGH;
+        clean();
+    }
+
+    /** One step at a time, until there is no more to gain. */
+    private void clean() {
+        Rewrite rewrite = isCleaning ? null : Rewrite.plan(tree, effort);
+        if (rewrite == null) {
+            return;
+        }
+        isCleaning = true;
+        objects.read(rewrite.pieces(), body -> {
+            var made = new ObjectId[1];
+            made[0] = keep(volume.addInBackground(body, () -> {
+                rewrite.apply(made[0]);
+                isCleaning = false;
+                changed();
+                clean();
+            }));
+        });
+    }
+
+    @Override
+    public byte[] root() {
+        return index.cut(this);
+    }
+
+    @Override
+    public List<ObjectId> hot() {
+        return hot.list();
+    }
+
+    @Override
+    public long changes() {
+        return tree.progress().due();
+    }
+
+    @Override
+    public ObjectId add(byte[] body) {
+        return keep(volume.add(body));
+    }
+
+    @Override
+    public void drop(ObjectId object) {
+        volume.drop(object);
+        objects.dropped(object);
+        hot.dropped(object);
+    }
+
+    private ObjectId keep(StoredObject object) {
+        objects.added(object);
+        hot.written(object.id());
+        return object.id();
+    }
+}

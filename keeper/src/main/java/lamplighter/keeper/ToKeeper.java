@@ -1,0 +1,67 @@
+package lamplighter.keeper;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import lamplighter.keeper.fuse.Ids;
+import lamplighter.keeper.tree.Owner;
+import lamplighter.keeper.tree.Quota;
+import org.jspecify.annotations.Nullable;
+
+/** Orders to the keeper. The {@linkplain lamplighter.keeper package} says how they go together. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public sealed interface ToKeeper {
+    /** One for a handle that has ended is ignored. */
+    sealed interface ForVolume extends ToKeeper {
+        int handle();
+    }
+
+    /** @param untilNanos a reading of {@link lamplighter.node.BootClock} */
+    record Lease(long untilNanos) implements ToKeeper {}
+
+    /**
+     * @param floor the latest mark recorded, or 0 if the volume may not exist yet
+     * @param counters a file to make for its {@link Counters}, best on a tmpfs. It is there by the first answer, and is deleted at the end.
+     */
+    record Load(int handle, String volume, long floor, String counters) implements ToKeeper {}
+
+    /** @param floor as in {@link Load}, but read after the claim */
+    record Open(int handle, long generation, long floor) implements ForVolume {}
+
+    /**
+     * @param namespace a file that stands for the mount namespace, such as {@code /proc/PID/ns/mnt}
+     * @param path an existing folder in that namespace
+     * @param user who owns a new folder that the image lacks
+     * @param lazy globs for files that hold no reply. {@code *} and {@code ?} match within a name, and {@code **} across names. One with no
+     *     leading slash matches at any depth, and one that matches a folder matches all beneath it.
+     */
+    record Mount(
+            int handle,
+            String namespace,
+            String path,
+            Ids ids,
+            List<Folder> folders,
+            Owner user,
+            Quota quota,
+            List<String> lazy)
+            implements ForVolume {}
+
+    /**
+     * @param path as the container sees it
+     * @param source what the image has there, if it is a folder: a path on the box with no link in it. It is copied, with its owners as they
+     *     are, only the first time that the volume has this folder.
+     */
+    record Folder(String path, @Nullable String source) {}
+
+    /** @param changes a value of one of the {@link Counters}. {@link Long#MAX_VALUE} means all so far, lazy ones too. */
+    record Save(int handle, long changes) implements ForVolume {}
+
+    record Unmount(int handle) implements ForVolume {}
+
+    record Close(int handle) implements ForVolume {}
+
+    record Abandon(int handle) implements ForVolume {}
+
+    record Ask(int handle) implements ForVolume {}
+
+    record Erase(String volume) implements ToKeeper {}
+}

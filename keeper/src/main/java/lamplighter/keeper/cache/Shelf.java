@@ -1,0 +1,124 @@
+package lamplighter.keeper.cache;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static lamplighter.volume.StoredObject.PAGE;
+import static lamplighter.volume.StoredObject.STORED_PAGE;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import lamplighter.keeper.loop.Buffer;
+import lamplighter.keeper.tree.Piece;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.StoredObject;
+
+/** One volume's cached objects, each in a file as the bucket has it. It is used on that volume's thread. */
+public final class Shelf implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Shelf.class.getName());
+    private static final int PAGES_AT_ONCE = Buffer.MOST_DATA / PAGE + 1;
+
+    private final DiskCache cache;
+    private final String volume;
+    private final Path folder;
+    private boolean hasComplained;
+
+    Shelf(DiskCache cache, String volume, Path folder) {
+        this.cache = cache;
+        this.volume = volume;
+        this.folder = folder;
+    }
+
+    /** Whether the object was cached. Only a read tells whether it still is. */
+    public boolean has(ObjectId object) {
+        return cache.use(volume, object);
+    }
+
+    /** Fills pieces of that one object. False if it is missing or damaged, and then it is no longer cached. */
+    public boolean fill(ObjectId object, List<Piece> pieces, ByteBuffer out) {
+        if (!has(object)) {
+            return false;
+        }
+        try (var file = FileChannel.open(folder.resolve(object.toString()));
+                var scratch = Buffer.borrow()) {
+            for (Piece piece : pieces) {
+                fill(file, piece, scratch.bytes(), out);
+            }
+            return true;
+        } catch (IOException _) {
+            remove(object);
+            return false;
+        }
+    }
+
+    private static void fill(FileChannel file, Piece piece, ByteBuffer stored, ByteBuffer out) throws IOException {
+        int end = Math.ceilDiv(piece.offset() + piece.length(), PAGE);
+        for (int first = piece.offset() / PAGE; first < end; first += PAGES_AT_ONCE) {
+            int pages = Math.min(end - first, PAGES_AT_ONCE);
+            file.read(stored.clear().limit(pages * STORED_PAGE), (long) first * STORED_PAGE);
+            stored.flip();
+            for (int i = 0; i < pages; i++) {
+                stored.position(Math.min(i * STORED_PAGE, stored.limit()));
+                if (!StoredObject.holdsPage(piece.object(), first + i, stored)) {
+                    throw new IOException("a cached page is damaged");
+                }
+                copy(piece, first + i, stored, out);
+            }
+        }
+    }
+
+    /** Fills a piece of an object that has just been fetched. */
+    public static void fill(StoredObject object, Piece piece, ByteBuffer out) {
+        for (int page = piece.offset() / PAGE; page * PAGE < piece.offset() + piece.length(); page++) {
+            copy(piece, page, object.page(page), out);
+        }
+    }
+
+    /** Copies the piece's part of a page, which begins at its buffer's position. */
+    private static void copy(Piece piece, int page, ByteBuffer bytes, ByteBuffer out) {
+        int from = Math.max(piece.offset(), page * PAGE);
+        int to = Math.min(piece.offset() + piece.length(), (page + 1) * PAGE);
+        out.put(piece.position() + from - piece.offset(), bytes, bytes.position() + from - page * PAGE, to - from);
+    }
+
+    /** A disk that is full or broken makes reads slow, and no more. */
+    public void put(StoredObject object) {
+        try (var scratch = Buffer.borrow()) {
+            DiskCache.makeFolder(folder);
+            try (var file = FileChannel.open(folder.resolve(object.id().toString()), CREATE, WRITE)) {
+                byte[] bytes = object.bytes();
+                // Given the array itself, the JDK would keep a native copy for each thread.
+                for (int at = 0; at < bytes.length; ) {
+                    ByteBuffer part = scratch.bytes().clear();
+                    at += file.write(part.put(bytes, at, Math.min(part.remaining(), bytes.length - at))
+                            .flip());
+                }
+            }
+            cache.admit(volume, object.id());
+        } catch (IOException e) {
+            remove(object.id());
+            if (!hasComplained) {
+                hasComplained = true;
+                LOG.log(Level.WARNING, "volume " + volume + " cannot be cached, so its reads will be slow: " + e);
+            }
+        }
+    }
+
+    public void remove(ObjectId object) {
+        cache.remove(volume, object);
+    }
+
+    /** Removes all others. */
+    public void keepOnly(Set<ObjectId> wanted) {
+        cache.remove(volume, object -> !wanted.contains(object));
+    }
+
+    @Override
+    public void close() {
+        cache.close(volume);
+    }
+}

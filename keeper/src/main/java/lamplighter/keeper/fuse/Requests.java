@@ -1,0 +1,229 @@
+package lamplighter.keeper.fuse;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static lamplighter.keeper.tree.Errno.EINVAL;
+import static lamplighter.keeper.tree.Errno.ENAMETOOLONG;
+import static lamplighter.keeper.tree.Errno.ENOSYS;
+import static lamplighter.keeper.tree.Errno.ENOTDIR;
+import static lamplighter.keeper.tree.Errno.EOPNOTSUPP;
+
+import java.nio.ByteBuffer;
+import lamplighter.keeper.tree.Attributes;
+import lamplighter.keeper.tree.Folder;
+import lamplighter.keeper.tree.Inode;
+import lamplighter.keeper.tree.Owner;
+import lamplighter.keeper.tree.Refusal;
+import lamplighter.keeper.tree.RegularFile;
+import lamplighter.keeper.tree.Symlink;
+import lamplighter.keeper.tree.Tree;
+
+/** Turns each request that needs no waiting into one call on the tree. */
+final class Requests {
+    /** The size of {@code fuse_in_header}, after which a request's own structure begins. */
+    static final int BODY = 40;
+
+    static final int FORGET = 2;
+    static final int READ = 15;
+    static final int INTERRUPT = 36;
+    static final int BATCH_FORGET = 42;
+
+    private static final int LOOKUP = 1;
+    private static final int GETATTR = 3;
+    private static final int SETATTR = 4;
+    private static final int READLINK = 5;
+    private static final int SYMLINK = 6;
+    private static final int MKNOD = 8;
+    private static final int MKDIR = 9;
+    private static final int UNLINK = 10;
+    private static final int RMDIR = 11;
+    private static final int RENAME = 12;
+    private static final int LINK = 13;
+    private static final int WRITE = 16;
+    private static final int STATFS = 17;
+    private static final int FSYNC = 20;
+    private static final int INIT = 26;
+    private static final int READDIR = 28;
+    private static final int FSYNCDIR = 30;
+    private static final int FALLOCATE = 43;
+    private static final int READDIRPLUS = 44;
+    private static final int RENAME2 = 45;
+    private static final int LSEEK = 46;
+    private static final int TMPFILE = 51;
+
+    private static final int SET_MODE = 1;
+    private static final int SET_UID = 1 << 1;
+    private static final int SET_GID = 1 << 2;
+    private static final int SET_SIZE = 1 << 3;
+    private static final int SET_ATIME = 1 << 4;
+    private static final int SET_MTIME = 1 << 5;
+    private static final int ATIME_NOW = 1 << 7;
+    private static final int MTIME_NOW = 1 << 8;
+    private static final int WRITE_CACHE = 1;
+    private static final int KEEP_SIZE = 1;
+    private static final int PUNCH_HOLE = 2;
+    private static final int ZERO_RANGE = 0x10;
+    private static final int SEEK_HOLE = 4;
+
+    /** Times are nanoseconds in 64 bits, which reach from 1678 to 2262. Others are clamped, as a disk's are. */
+    private static final long MOST_SECONDS = Long.MAX_VALUE / Replies.NANOS - 1;
+
+    private final Tree tree;
+    private final Ids ids;
+    private final Replies replies;
+
+    Requests(Tree tree, Ids ids) {
+        this.tree = tree;
+        this.ids = ids;
+        replies = new Replies(tree, ids);
+    }
+
+    static int operation(ByteBuffer in) {
+        return in.getInt(4);
+    }
+
+    static long unique(ByteBuffer in) {
+        return in.getLong(8);
+    }
+
+    void forget(ByteBuffer in) {
+        if (operation(in) == FORGET) {
+            tree.forget(in.getLong(16), in.getLong(BODY));
+            return;
+        }
+        in.position(BODY + 8);
+        for (int left = in.getInt(BODY); left > 0; left--) {
+            tree.forget(in.getLong(), in.getLong());
+        }
+    }
+
+    /** Appends the reply's body, if it has one. */
+    void answer(ByteBuffer in, ByteBuffer out) throws Refusal {
+        switch (operation(in)) {
+            case INIT -> replies.init(out, in.getInt(BODY + 12));
+            case LOOKUP -> {
+                String name = text(in, BODY);
+                Refusal.when(name.length() > Tree.LONGEST_NAME, ENAMETOOLONG);
+                replies.entry(out, folder(in).child(name));
+            }
+            case GETATTR -> replies.attributes(out, inode(in));
+            case SETATTR -> {
+                tree.set(inode(in), attributes(in));
+                replies.attributes(out, inode(in));
+            }
+            case READLINK -> {
+                if (!(inode(in) instanceof Symlink link)) {
+                    throw new Refusal(EINVAL);
+                }
+                out.put(link.target().getBytes(ISO_8859_1));
+            }
+            case SYMLINK ->
+                replies.entry(out, tree.symlink(folder(in), text(in, BODY), text(in, in.position()), creator(in)));
+            case MKNOD -> replies.entry(out, tree.create(folder(in), text(in, BODY + 16), mode(in), creator(in)));
+            case MKDIR ->
+                replies.entry(out, tree.create(folder(in), text(in, BODY + 8), mode(in) | Inode.FOLDER, creator(in)));
+            case TMPFILE -> replies.nameless(out, tree.createNameless(folder(in), in.getInt(BODY + 4), creator(in)));
+            case LINK -> {
+                Inode linked = tree.inode(in.getLong(BODY));
+                tree.link(folder(in), text(in, BODY + 8), linked);
+                replies.entry(out, linked);
+            }
+            case UNLINK, RMDIR -> tree.unlink(folder(in), text(in, BODY), operation(in) == RMDIR);
+            case RENAME -> rename(in, BODY + 8, 0);
+            case RENAME2 -> rename(in, BODY + 16, in.getInt(BODY + 8));
+            case WRITE -> {
+                int size = in.getInt(BODY + 16);
+                boolean isMapped = (in.getInt(BODY + 20) & WRITE_CACHE) != 0;
+                tree.data().write(file(in), in.getLong(BODY + 8), in.slice(BODY + 40, size), isMapped);
+                out.putInt(size).putInt(0);
+            }
+            case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
+            case LSEEK ->
+                out.putLong(tree.data().seek(file(in), in.getLong(BODY + 8), in.getInt(BODY + 16) == SEEK_HOLE));
+            case FSYNC, FSYNCDIR -> tree.progress().sync(inode(in));
+            case STATFS -> replies.statistics(out);
+            case READDIR, READDIRPLUS -> {
+                out.limit(out.position() + Math.min(in.getInt(BODY + 16), out.remaining()));
+                replies.listing(out, folder(in), in.getLong(BODY + 8), operation(in) == READDIRPLUS);
+            }
+            // The kernel asks once, and then does without: open, close, create, extended attributes, poll and ioctl.
+            default -> throw new Refusal(ENOSYS);
+        }
+    }
+
+    RegularFile file(ByteBuffer in) throws Refusal {
+        if (inode(in) instanceof RegularFile file) {
+            return file;
+        }
+        throw new Refusal(EINVAL);
+    }
+
+    private void rename(ByteBuffer in, int names, int flags) throws Refusal {
+        Tree.Renaming renaming = switch (flags) {
+            case 0 -> Tree.Renaming.REPLACE;
+            case 1 -> Tree.Renaming.NO_REPLACE;
+            case 2 -> Tree.Renaming.EXCHANGE;
+            default -> throw new Refusal(EINVAL);
+        };
+        Folder to = asFolder(tree.inode(in.getLong(BODY)));
+        tree.rename(folder(in), text(in, names), to, text(in, in.position()), renaming);
+    }
+
+    private void allocate(RegularFile file, long offset, long length, int mode) throws Refusal {
+        switch (mode & ~KEEP_SIZE) {
+            case 0, ZERO_RANGE ->
+                tree.data().allocate(file, offset, length, (mode & ZERO_RANGE) != 0, (mode & KEEP_SIZE) != 0);
+            case PUNCH_HOLE -> tree.data().punch(file, offset, length);
+            default -> throw new Refusal(EOPNOTSUPP);
+        }
+    }
+
+    /** {@code fuse_setattr_in} */
+    private Attributes attributes(ByteBuffer in) throws Refusal {
+        int set = in.getInt(BODY);
+        return new Attributes(
+                (set & SET_MODE) == 0 ? null : in.getInt(BODY + 68),
+                (set & SET_UID) == 0 ? null : ids.inside(in.getInt(BODY + 76)),
+                (set & SET_GID) == 0 ? null : ids.inside(in.getInt(BODY + 80)),
+                (set & SET_SIZE) == 0 ? null : in.getLong(BODY + 16),
+                (set & SET_ATIME) == 0 ? null : time(set & ATIME_NOW, in.getLong(BODY + 32), in.getInt(BODY + 56)),
+                (set & SET_MTIME) == 0 ? null : time(set & MTIME_NOW, in.getLong(BODY + 40), in.getInt(BODY + 60)));
+    }
+
+    private long time(int isNow, long seconds, int nanos) {
+        return isNow != 0 ? tree.now() : Math.clamp(seconds, -MOST_SECONDS, MOST_SECONDS) * Replies.NANOS + nanos;
+    }
+
+    private Inode inode(ByteBuffer in) throws Refusal {
+        return tree.inode(in.getLong(16));
+    }
+
+    private Folder folder(ByteBuffer in) throws Refusal {
+        return asFolder(inode(in));
+    }
+
+    private static Folder asFolder(Inode inode) throws Refusal {
+        if (inode instanceof Folder folder) {
+            return folder;
+        }
+        throw new Refusal(ENOTDIR);
+    }
+
+    private static int mode(ByteBuffer in) {
+        return in.getInt(BODY) & 0xffff;
+    }
+
+    private Owner creator(ByteBuffer in) {
+        return ids.creator(in.getInt(24), in.getInt(28));
+    }
+
+    /** Reads up to a zero byte, and leaves the position after it. */
+    private static String text(ByteBuffer in, int start) {
+        int end = start;
+        while (in.get(end) != 0) {
+            end++;
+        }
+        byte[] bytes = new byte[end - start];
+        in.get(start, bytes).position(end + 1);
+        return new String(bytes, ISO_8859_1);
+    }
+}

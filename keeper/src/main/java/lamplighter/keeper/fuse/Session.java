@@ -1,0 +1,177 @@
+package lamplighter.keeper.fuse;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import lamplighter.keeper.loop.Buffer;
+import lamplighter.keeper.loop.Loop;
+import lamplighter.keeper.loop.Syscalls;
+import lamplighter.keeper.tree.Piece;
+import lamplighter.keeper.tree.Refusal;
+import lamplighter.keeper.tree.RegularFile;
+import lamplighter.keeper.tree.Tree;
+import lamplighter.node.Descriptors;
+
+/**
+ * One mount of a tree, served on its volume's thread. Only a read can wait, and other requests are served meanwhile.
+ *
+ * <p>It answers only the mount that asked. The next mount, perhaps another customer's, may get the same descriptor and the same
+ * request numbers, and would take a late reply for its own. So only this object knows the descriptor, and it sends nothing once closed.
+ */
+public final class Session implements Loop.Source {
+    /** Each holds up to 128 KiB. At the bound, the volume's calls wait in the kernel. */
+    private static final int MOST_WAITING_READS = 64;
+
+    /** More than the kernel has queued for an app that has exited, and an end if one still runs. */
+    private static final int MOST_LAST_REQUESTS = 256;
+
+    private static final int HEADER = 16;
+    private static final int ENOENT = 2;
+    private static final int ENODEV = 19;
+    private static final int ECONNABORTED = 103;
+
+    private final int device;
+    private final Loop loop;
+    private final Tree tree;
+    private final Backing backing;
+    private final Requests requests;
+    private final ReadAhead readAhead;
+    private int waitingReads;
+    private boolean isClosed;
+
+    /** Mounts the tree on a folder of the mount namespace, which is named by a file such as {@code /proc/PID/ns/mnt}. */
+    public Session(Path namespace, Path folder, Ids ids, Loop loop, Tree tree, Backing backing) throws IOException {
+        this.loop = loop;
+        this.tree = tree;
+        this.backing = backing;
+        requests = new Requests(tree, ids);
+        readAhead = new ReadAhead(tree.data(), backing);
+        device = Device.mount(namespace, folder);
+        loop.watch(this);
+    }
+
+    @Override
+    public int descriptor() {
+        return waitingReads < MOST_WAITING_READS && backing.hasRoom() ? device : -1;
+    }
+
+    @Override
+    public void ready() {
+        if (serveOne() == Outcome.GONE) {
+            backing.unmounted();
+        }
+    }
+
+    /** Serves what is queued. That may be pages of a mapping, which the kernel wrote back as the app exited. */
+    public void drain() {
+        int served = 0;
+        while (served < MOST_LAST_REQUESTS && !isClosed && serveOne() == Outcome.SERVED) {
+            served++;
+        }
+    }
+
+    /** Fails every call that waits, and every later one. So a process that could be neither frozen nor killed now can. */
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            loop.watch(null);
+            Descriptors.close(device);
+        }
+    }
+
+    private enum Outcome {
+        SERVED,
+        NONE_QUEUED,
+        GONE
+    }
+
+    private Outcome serveOne() {
+        try (var request = Buffer.borrow()) {
+            ByteBuffer in = request.bytes();
+            int length = loop.calls().read(device, request.address(), in.capacity());
+            if (length < 0) {
+                return switch (-length) {
+                    case Syscalls.EAGAIN, Syscalls.EINTR, ENOENT -> Outcome.NONE_QUEUED;
+                    case ENODEV, ECONNABORTED -> Outcome.GONE;
+                    default -> throw new IllegalStateException("reading /dev/fuse failed with error " + -length);
+                };
+            }
+            serve(in.limit(length));
+            return Outcome.SERVED;
+        }
+    }
+
+    private void serve(ByteBuffer in) {
+        switch (Requests.operation(in)) {
+            case Requests.FORGET, Requests.BATCH_FORGET -> {
+                requests.forget(in);
+                backing.changed();
+            }
+            // As on a disk, a signal ends no call.
+            case Requests.INTERRUPT -> {}
+            default -> answer(in);
+        }
+    }
+
+    private void answer(ByteBuffer in) {
+        long unique = Requests.unique(in);
+        try (var reply = Buffer.borrow()) {
+            ByteBuffer out = reply.bytes().position(HEADER);
+            try {
+                if (Requests.operation(in) != Requests.READ) {
+                    requests.answer(in, out);
+                } else if (!read(in, out)) {
+                    return;
+                }
+                backing.changed();
+                send(reply, unique, 0);
+            } catch (Refusal refusal) {
+                out.position(HEADER);
+                send(reply, unique, refusal.errno().number());
+            }
+        }
+    }
+
+    /** False if the reply will be sent later. */
+    private boolean read(ByteBuffer in, ByteBuffer out) throws Refusal {
+        RegularFile file = requests.file(in);
+        long unique = Requests.unique(in);
+        long offset = in.getLong(Requests.BODY + 8);
+        ByteBuffer data = out.slice(HEADER, in.getInt(Requests.BODY + 16));
+        List<Piece> pieces = tree.data().read(file, offset, data);
+        List<Piece> missing = backing.fillFromCache(pieces, data);
+        if (missing.isEmpty()) {
+            pieces.forEach(tree.data()::release);
+            out.position(HEADER + data.limit());
+        } else {
+            ByteBuffer held = ByteBuffer.allocate(data.limit()).put(0, data, 0, data.limit());
+            waitingReads++;
+            backing.fetch(missing, held, () -> {
+                waitingReads--;
+                pieces.forEach(tree.data()::release);
+                backing.changed();
+                try (var reply = Buffer.borrow()) {
+                    reply.bytes().position(HEADER).put(held);
+                    send(reply, unique, 0);
+                }
+            });
+        }
+        readAhead.read(file, offset, data.limit());
+        return missing.isEmpty();
+    }
+
+    /** Sends the buffer up to its position. */
+    private void send(Buffer reply, long unique, int error) {
+        if (isClosed) {
+            return;
+        }
+        int length = reply.bytes().position();
+        reply.bytes().putInt(0, length).putInt(4, -error).putLong(8, unique);
+        int written = loop.calls().write(device, reply.address(), length);
+        // These two mean that the mount has ended, which the next read will find.
+        if (written < 0 && written != -ENOENT && written != -ENODEV) {
+            throw new IllegalStateException("the kernel refused a reply with error " + -written);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package lamplighter.keeper.loop;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import lamplighter.node.BootClock;
+import lamplighter.node.Descriptors;
+import lamplighter.node.SystemCall;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One volume's thread. It runs the volume's tasks and timers, and serves its device between them. So a volume needs no locks, a save
+ * sees the tree between two calls, and whatever one volume waits for, the kernel runs the others.
+ */
+public final class Loop implements Scheduler {
+    private static final int EFD_NONBLOCK = 04000;
+    private static final short POLLIN = 1;
+    private static final int STACK_BYTES = 256 << 10;
+
+    /** A descriptor to wait for. */
+    public interface Source {
+        /** Asked before every wait. A negative one is not waited for. */
+        int descriptor();
+
+        /** It has input, or has failed. */
+        void ready();
+    }
+
+    private final class Due implements Timer {
+        private final long nanos;
+        private final long serial = timersMade.incrementAndGet();
+        private final Runnable task;
+        private volatile boolean cancelled;
+
+        Due(long nanos, Runnable task) {
+            this.nanos = nanos;
+            this.task = task;
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+            execute(() -> timers.remove(this));
+        }
+    }
+
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicLong timersMade = new AtomicLong();
+    private final TreeSet<Due> timers =
+            new TreeSet<>(Comparator.<Due>comparingLong(due -> due.nanos).thenComparingLong(due -> due.serial));
+    private final Syscalls calls = new Syscalls();
+
+    /** For other threads, under this object's lock. */
+    private final Syscalls wakingCalls = new Syscalls();
+
+    /** Two of {@code struct pollfd}, the number one, and room for a number. */
+    private final MemorySegment memory = Arena.ofAuto().allocate(JAVA_LONG, 4);
+
+    private final int bell;
+    private final Thread thread;
+    private Consumer<Throwable> failed = _ -> {};
+    private @Nullable Source source;
+    private volatile boolean stopped;
+
+    public Loop(String name) throws IOException {
+        bell = calls.eventfd(EFD_NONBLOCK | SystemCall.O_CLOEXEC);
+        if (bell < 0) {
+            throw new IOException("eventfd failed with error " + -bell);
+        }
+        memory.set(JAVA_INT, 0, bell);
+        memory.set(JAVA_SHORT, 4, POLLIN);
+        memory.set(JAVA_SHORT, 12, POLLIN);
+        memory.set(JAVA_LONG, 16, 1);
+        thread = Thread.ofPlatform().daemon().name(name).stackSize(STACK_BYTES).unstarted(this::run);
+    }
+
+    /** @param onFailure told on the loop's thread of a task that threw. The loop then stops. */
+    public void start(Consumer<Throwable> onFailure) {
+        failed = onFailure;
+        thread.start();
+    }
+
+    /** Only on the loop's thread, like {@link #watch} and {@link #calls}. No task runs after the present one. */
+    public synchronized void stop() {
+        if (!stopped) {
+            stopped = true;
+            Descriptors.close(bell);
+        }
+    }
+
+    public void watch(@Nullable Source watched) {
+        source = watched;
+    }
+
+    public Syscalls calls() {
+        return calls;
+    }
+
+    @Override
+    public LocalTick now() {
+        return BootClock.now();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (stopped) {
+            return;
+        }
+        tasks.add(task);
+        if (Thread.currentThread() != thread) {
+            ring();
+        }
+    }
+
+    /** Under the lock, since a closed bell's number may by now be another volume's device. */
+    private synchronized void ring() {
+        if (!stopped) {
+            wakingCalls.write(bell, memory.address() + 16, Long.BYTES);
+        }
+    }
+
+    @Override
+    public Timer after(Duration delay, Runnable task) {
+        var due = new Due(now().plus(delay).nanos(), task);
+        execute(() -> timers.add(due));
+        return due;
+    }
+
+    private void run() {
+        try {
+            while (!stopped) {
+                Runnable next = tasks.poll();
+                if (next != null) {
+                    next.run();
+                }
+                int millis = stopped ? 0 : runTimer();
+                if (!stopped) {
+                    await(tasks.isEmpty() ? millis : 0);
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            failed.accept(e);
+        } finally {
+            stop();
+        }
+    }
+
+    /** Returns how long there is no need to call it again, or -1 for ever. */
+    private int runTimer() {
+        if (timers.isEmpty()) {
+            return -1;
+        }
+        long left = timers.first().nanos - now().nanos();
+        if (left > 0) {
+            return Math.clamp(Math.ceilDiv(left, 1_000_000), 1, Integer.MAX_VALUE);
+        }
+        Due due = timers.removeFirst();
+        if (!due.cancelled) {
+            due.task.run();
+        }
+        return 0;
+    }
+
+    private void await(int millis) {
+        Source watched = source;
+        memory.set(JAVA_INT, 8, watched == null ? -1 : watched.descriptor());
+        int ready = calls.poll(memory.address(), 2, millis);
+        if (ready < 0 && ready != -Syscalls.EINTR) {
+            throw new IllegalStateException("poll failed with error " + -ready);
+        }
+        if (ready > 0 && memory.get(JAVA_SHORT, 6) != 0) {
+            calls.read(bell, memory.address() + 24, Long.BYTES);
+        }
+        if (ready > 0 && watched != null && memory.get(JAVA_SHORT, 14) != 0) {
+            watched.ready();
+        }
+    }
+}

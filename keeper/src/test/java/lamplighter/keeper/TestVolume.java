@@ -1,0 +1,160 @@
+package lamplighter.keeper;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import lamplighter.keeper.tree.Owner;
+import lamplighter.keeper.tree.Quota;
+import lamplighter.protocol.kernel.Json;
+
+/** One loaded volume, as the keeper's parent sees it. Orders and answers go through their encoding. */
+final class TestVolume {
+    final int handle;
+    final Path countersFile;
+    Quota quota = new Quota(1 << 30, 100_000);
+    List<ToKeeper.Folder> folders = List.of(new ToKeeper.Folder("/data", null));
+    List<String> lazy = List.of();
+    Owner user = Owner.ROOT;
+    Sandbox sandbox;
+
+    /** Where it was last mounted. */
+    Path root;
+
+    private final Machine machine;
+    private final BlockingQueue<FromKeeper> news = new LinkedBlockingQueue<>();
+    private volatile FromKeeper.Ended ended;
+    private Counters counters;
+
+    TestVolume(Machine machine, int handle) {
+        this.machine = machine;
+        this.handle = handle;
+        sandbox = machine.sandbox;
+        countersFile = machine.folder.resolve("counters" + handle);
+    }
+
+    void hear(FromKeeper said) {
+        news.add(Json.decode(Json.encode(said), FromKeeper.class).orElseThrow());
+        if (said instanceof FromKeeper.Ended end) {
+            ended = end;
+        }
+    }
+
+    void send(ToKeeper order) {
+        machine.keeper.obey(Json.decode(Json.encode(order), ToKeeper.class).orElseThrow());
+    }
+
+    <T extends FromKeeper> T next(Class<T> type) {
+        return next(type, _ -> true);
+    }
+
+    /** Passes over other news, but not over a refusal or the end. */
+    <T extends FromKeeper> T next(Class<T> type, Predicate<T> wanted) {
+        while (true) {
+            FromKeeper said;
+            try {
+                said = news.poll(Machine.PATIENCE.toSeconds(), SECONDS);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+            if (type.isInstance(said) && wanted.test(type.cast(said))) {
+                return type.cast(said);
+            }
+            assertThat(said)
+                    .as("while waiting for " + type.getSimpleName())
+                    .isNotNull()
+                    .isNotInstanceOfAny(FromKeeper.Ended.class, FromKeeper.NotMounted.class);
+        }
+    }
+
+    TestVolume open() {
+        send(new ToKeeper.Open(handle, 1, 0));
+        next(FromKeeper.Opened.class);
+        return this;
+    }
+
+    TestVolume mount() {
+        askToMount();
+        next(FromKeeper.Mounted.class);
+        return this;
+    }
+
+    void askToMount() {
+        try {
+            root = Files.createTempDirectory(machine.folder, "mount");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        send(new ToKeeper.Mount(handle, sandbox.namespace(), root.toString(), sandbox.ids, folders, user, quota, lazy));
+    }
+
+    Path data() {
+        return root.resolve("data");
+    }
+
+    Sandbox.Script start(String script) {
+        return sandbox.start(data(), script);
+    }
+
+    String run(String script) {
+        return start(script).result();
+    }
+
+    Counters counters() {
+        try {
+            counters = counters == null ? Counters.map(countersFile) : counters;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return counters;
+    }
+
+    /** Waits as a reply would. */
+    void gate() {
+        awaitSaved(counters().written());
+    }
+
+    void awaitSaved(long changes) {
+        if (counters().saved() < changes) {
+            send(new ToKeeper.Save(handle, changes));
+            next(FromKeeper.Saved.class, saved -> saved.changes() >= changes);
+        }
+    }
+
+    FromKeeper.Status status() {
+        send(new ToKeeper.Ask(handle));
+        return next(FromKeeper.Status.class);
+    }
+
+    /** Also waits for the last save. */
+    TestVolume unmount() {
+        send(new ToKeeper.Unmount(handle));
+        long changes = next(FromKeeper.Unmounted.class).changes();
+        next(FromKeeper.Saved.class, saved -> saved.changes() >= changes);
+        return this;
+    }
+
+    FromKeeper.Ended close() {
+        send(new ToKeeper.Close(handle));
+        assertThat(end().cause()).as(ended::reason).isEqualTo(FromKeeper.Cause.CLOSED);
+        return ended;
+    }
+
+    /** As if its box had died. */
+    void abandon() {
+        send(new ToKeeper.Abandon(handle));
+        end();
+    }
+
+    FromKeeper.Ended end() {
+        Machine.await("the volume has ended", () -> ended != null);
+        return ended;
+    }
+}

@@ -1,0 +1,82 @@
+package lamplighter.keeper.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.StoredObject;
+import lamplighter.volume.VolumeId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskCacheTest {
+    private static final int BLOCK = 4096;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aVolumeThatReadsMuchPushesOutItsOwnOldestObjects() throws IOException {
+        var cache = new DiskCache(folder, 10 * BLOCK);
+        Shelf modest = fill(cache, "modest", 3);
+
+        Shelf greedy = fill(cache, "greedy", 100);
+
+        assertThat(modest.has(id(0))).isTrue();
+        assertThat(greedy.has(id(92))).isFalse();
+        assertThat(greedy.has(id(93))).isTrue();
+        assertThat(files()).isEqualTo(10);
+    }
+
+    @Test
+    void volumesThatAreNotInUseGiveWayUntilTheyHoldHalf() throws IOException {
+        var cache = new DiskCache(folder, 10 * BLOCK);
+        for (int i = 0; i < 10; i++) {
+            fill(cache, "asleep-" + i, 1).close();
+        }
+
+        fill(cache, "awake", 100);
+
+        assertThat(folder.toFile().list())
+                .containsExactlyInAnyOrder("awake", "asleep-5", "asleep-6", "asleep-7", "asleep-8", "asleep-9");
+    }
+
+    @Test
+    void theNextKeeperTakesItOverWithinItsOwnSize() throws IOException {
+        fill(new DiskCache(folder, 10 * BLOCK), "shop", 10);
+
+        var next = new DiskCache(folder, 4 * BLOCK);
+
+        assertThat(files()).isEqualTo(4);
+        next.erase(new VolumeId("shop"));
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void itKeepsOnlyWhatAVolumeStillNames() throws IOException {
+        fill(new DiskCache(folder, 10 * BLOCK), "shop", 5).keepOnly(Set.of(id(2), id(77)));
+
+        assertThat(folder.resolve("shop").toFile().list()).containsExactly(id(2).toString());
+    }
+
+    private static Shelf fill(DiskCache cache, String volume, int objects) {
+        Shelf shelf = cache.open(new VolumeId(volume));
+        for (int i = 0; i < objects; i++) {
+            shelf.put(new StoredObject(id(i), new byte[104]));
+        }
+        return shelf;
+    }
+
+    private static ObjectId id(int serial) {
+        return new ObjectId(1, serial, 7, 100);
+    }
+
+    private long files() throws IOException {
+        try (var all = Files.walk(folder)) {
+            return all.filter(Files::isRegularFile).count();
+        }
+    }
+}
