@@ -134,6 +134,7 @@ class Fronts:
             "AWS_EC2_METADATA_DISABLED": "true",
             "LAMPLIGHTER_WITHOUT_CGROUPS": "true" if os.getuid() else "false",
             "LAMPLIGHTER_ALLOW_SHARED_USER": "true",
+            "LAMPLIGHTER_ALLOW_V1_FREEZER": "true",
             "LAMPLIGHTER_BUCKET": "s3://bench",
             "LAMPLIGHTER_ENDPOINT": f"http://127.0.0.1:{store}",
         }

@@ -101,6 +101,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: lamplighter_events_total{event="lease_overrun",instance="a"}
+        values: 0x10 1x10
+    alert_rule_test:
+      - {alertname: LamplighterLeaseOverrun, eval_time: 10m}
+      - alertname: LamplighterLeaseOverrun
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: This box was paused past its lease, and its apps may have run beside their successors. Check their other storage.
+
+  - interval: 1m
+    input_series:
       - series: lamplighter_edge_boxes{instance="e"}
         values: 600x31
       - series: lamplighter_edge_silent_boxes{instance="e"}

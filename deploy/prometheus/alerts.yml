@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: This box keeps losing its lease. Look for pauses, or a poor path to the bucket.
 
+      - alert: LamplighterLeaseOverrun
+        expr: sum by (instance) (increase(lamplighter_events_total{event="lease_overrun"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: This box was paused past its lease, and its apps may have run beside their successors. Check their other storage.
+
       - alert: LamplighterEdgeCutOff
         expr: lamplighter_edge_silent_boxes / lamplighter_edge_boxes > 0.1
         for: 3m

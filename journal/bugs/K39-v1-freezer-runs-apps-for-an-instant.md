@@ -1,6 +1,6 @@
 # K39: a pause by cgroup v1's freezer lets apps run for an instant
 
-**Not fixed: it is a stated assumption,** like [a paused kernel](K6-thawed-machine-runs-for-an-instant.md).
+**Ended by a refusal.** A box with apps does not start in a cgroup that this freezer can hold. With `--allow-v1-freezer`, or if it is moved there later, it is like [a paused kernel](K6-thawed-machine-runs-for-an-instant.md).
 
 **Found by.** An independent test of the container runtime.
 
@@ -19,7 +19,7 @@ None of these was built, so they have reasons and no numbers.
 | The guard or its shell leaves the freezer's cgroup | What uses that freezer is `docker pause` and its like, and a box in a container sees no cgroup above its own. |
 | A timer in each app | A POSIX timer does not survive `exec`, and an alarm cannot be put off from outside. |
 | A descriptor that signals when a time has passed, such as a socket's keep-alive or a `perf` clock | Like a tether, it reaches one process group that was named beforehand, and never a cgroup. A container's app is in a group of its own making. It dies only because its init does, and a frozen init cannot die. Looking for new groups only narrows the gap, as in [N2](N2-daemon-runs-for-an-instant-after-a-pause.md). |
-| Refusing to start where that freezer is mounted | That is every hybrid machine, and few are ever paused. |
+| Refusing to start where that freezer is mounted | That is every hybrid machine, and few are ever paused. This was a wrong guess: the root cgroup has no `freezer.state`, so only a box in another one need refuse. |
 
 A [packet filter with a deadline](G440-data-leaves-after-the-lease.md) stops the packets of a thawed app, and not its writes to a file.
 
@@ -27,4 +27,4 @@ A [packet filter with a deadline](G440-data-leaves-after-the-lease.md) stops the
 
 **What to do.** Drain a box before pausing it so, or send each of its processes SIGKILL before the thaw.
 
-**Test.** `open-bugs/K39-v1-freezer-runs-apps-for-an-instant.py`, expected to fail.
+**Test.** `IsolationIT.boxThatTheOlderFreezerCanPauseStartsOnlyIfAskedTo` and `OwnCgroupTest`. K6's script still shows what such a pause does. An upgrade in place is not refused, since it can be given no flag.

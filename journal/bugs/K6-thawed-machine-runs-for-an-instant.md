@@ -34,4 +34,7 @@ It puts a BPF program on a cgroup, which drops outgoing packets once the boot cl
 
 Ordinary writes to files, network disks included, were not filtered either. That would take a security module, and leave the three above.
 
+**Detection.** A box reports `lease_overrun` when it finds its guard dead of its timer, with how late it is. It cannot tell whether the kernel ran meanwhile, so a pause of its processes alone is reported too.
+A hidden pause shows differently: the box learns of its seal while its lease still runs. Tests: `GuardIT.aPausedBoxsAppsNeverRunAgainAndTheBoxServesOn` and `LeaseOverrunTest`.
+
 **Test.** What is left is shown by `open-bugs/K6-thawed-machine-runs-for-an-instant.py`, which is expected to fail. Cgroup v1's freezer stands in for the hypervisor there. No test hides a pause.

@@ -28,6 +28,7 @@ import lamplighter.protocol.agent.Surroundings;
 import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.protocol.state.cluster.Profile;
@@ -178,6 +179,16 @@ public final class Agent implements AutoCloseable {
     public void setHealthy(boolean healthy, String why) {
         illness = healthy ? null : why;
         reportHealth();
+    }
+
+    /** No program can tell a pause of the kernel, which lets the apps run on, from one of the box's processes, which does not. */
+    void reportOverrun(Duration late) {
+        Context context = node.context();
+        context.scheduler()
+                .execute(() -> context.report(
+                        Event.LEASE_OVERRUN,
+                        "the lease ended with the apps unfrozen, and the box noticed %s late. If the machine itself was paused, they ran for an instant beside their successors"
+                                .formatted(Spans.text(late))));
     }
 
     void setGuardStuck(boolean isStuck) {

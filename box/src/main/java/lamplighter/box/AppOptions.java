@@ -93,6 +93,15 @@ final class AppOptions {
                     "For trials: holds each app only by its process group. A process that leaves it is never stopped.")
     private boolean withoutCgroups;
 
+    // Lets a box run in Docker on a hybrid machine. Off, since a pause there outlasts the lease. For a box that is
+    // never
+    // paused: journal/bugs/K39-v1-freezer-runs-apps-for-an-instant.md.
+    @Option(
+            names = "--allow-v1-freezer",
+            description =
+                    "Runs apps though cgroup v1's freezer can pause this box. After a pause they run for an instant beside their successors.")
+    private boolean allowV1Freezer;
+
     @Option(
             names = "--app-env",
             paramLabel = "NAME[=VALUE]",
@@ -229,6 +238,11 @@ final class AppOptions {
                     + " and execute it, or if the apps are as trusted as root, add --allow-shared-user");
         }
         return new Command(program, appUser);
+    }
+
+    /** Unless the operator has accepted that. */
+    boolean couldOutlastAPause() throws IOException {
+        return !demo && !withoutCgroups && !allowV1Freezer && OwnCgroup.isUnderV1Freezer();
     }
 
     private static Cgroup ownCgroup(String box, boolean forLimits) {

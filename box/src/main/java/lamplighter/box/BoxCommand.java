@@ -67,6 +67,7 @@ public final class BoxCommand implements Callable<Integer> {
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);
         if (predecessor == null) {
+            options.checkFreezer();
             guard.startGuard();
         }
         runner.ifPresent(_ -> Secrets.hide());
@@ -77,6 +78,7 @@ public final class BoxCommand implements Callable<Integer> {
         Agent agent = options.open(identity, traffic, retired, appKind(runner, guard, traffic));
         var upgrade = new BoxUpgrade(agent, traffic, guard, launcher);
         var _ = guard.lost().thenRun(agent::halt);
+        guard.whenOverrun(agent::reportOverrun);
         guard.whenStuckChanges(agent::setGuardStuck);
         agent.node.onMove(guard::follow);
         agent.node.onMove(succession::follow);

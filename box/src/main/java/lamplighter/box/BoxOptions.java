@@ -154,6 +154,16 @@ final class BoxOptions {
         }
     }
 
+    /** Only for a box's first agent. An upgrade in place can be given no new flag, and its apps run there already. */
+    void checkFreezer() throws IOException {
+        if (apps.couldOutlastAPause()) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "This box is in a cgroup of v1's freezer. If that pauses it, as 'docker pause' does, its apps outlast its lease."
+                            + " Run it outside that cgroup, or on a machine with only cgroup v2. If it is never paused, add --allow-v1-freezer");
+        }
+    }
+
     private boolean isOnLoopback() {
         URI endpoint = bucket.config().endpoint();
         return endpoint != null

@@ -102,6 +102,7 @@ public record Launcher(Path dir, Map<String, String> variables, List<String> mac
         // The tests may run without privileges.
         environment.put("LAMPLIGHTER_WITHOUT_CGROUPS", Boolean.toString(!HAS_CGROUPS));
         environment.put("LAMPLIGHTER_ALLOW_SHARED_USER", Boolean.toString(!HAS_CGROUPS));
+        environment.put("LAMPLIGHTER_ALLOW_V1_FREEZER", "true");
         environment.putAll(variables);
         return builder;
     }

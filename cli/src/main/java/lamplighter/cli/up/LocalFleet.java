@@ -108,6 +108,7 @@ final class LocalFleet {
         variables.put("AWS_SECRET_ACCESS_KEY", inheritedOr("AWS_SECRET_ACCESS_KEY", "lamplighter-demo"));
         variables.put("AWS_REGION", inheritedOr("AWS_REGION", "us-east-1"));
         variables.put("AWS_EC2_METADATA_DISABLED", "true");
+        variables.put("LAMPLIGHTER_ALLOW_V1_FREEZER", "true"); // Its boxes can only be paused together.
         variables.put("LAMPLIGHTER_BUCKET", "s3://lamplighter");
         variables.put("LAMPLIGHTER_ENDPOINT", "http://" + store);
         processes.export(variables, home.resolve(ENV_FILE));

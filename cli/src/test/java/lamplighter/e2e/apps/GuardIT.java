@@ -278,6 +278,7 @@ class GuardIT {
         assertThat(scene.pids()).noneMatch(Probe::isAlive);
         Daemon.signal("CONT", machine.reversed());
 
+        scene.box().awaitLog("the lease ended with the apps unfrozen");
         assertMovesCleanly(scene);
         await().atMost(PATIENCE).until(() -> scene.box().admin("/readyz").statusCode() == 200);
         cluster.awaitSettled(2);

@@ -102,6 +102,31 @@ class IsolationIT {
         }
     }
 
+    @Test
+    @NeedsCgroups
+    void boxThatTheOlderFreezerCanPauseStartsOnlyIfAskedTo() throws Exception {
+        Path own = Files.readAllLines(Path.of("/proc/self/cgroup")).stream()
+                .filter(line -> line.contains(":freezer:"))
+                .map(line -> Path.of("/sys/fs/cgroup/freezer", line.split(":", 3)[2]))
+                .findAny()
+                .orElse(dir.resolve("none"));
+        assumeTrue(Files.isWritable(own), "this machine has no freezer of cgroup v1");
+        var probe = new Probe(dir);
+        Path freezer = Files.createTempDirectory(own, "box");
+        List<String> wrapper = List.of("sh", "-c", "echo 0 >$0/cgroup.procs && exec \"$@\"", freezer.toString());
+        try (var cluster = Cluster.start(dir)) {
+            Daemon refused = cluster.boxUnder(wrapper, "a", probe.boxFlags("--allow-v1-freezer=false"));
+            assertThat(refused.process().waitFor()).isEqualTo(2);
+            refused.awaitLog("add --allow-v1-freezer");
+
+            cluster.boxUnder(wrapper, "b", probe.boxFlags("--allow-v1-freezer"));
+            cluster.ok("hosts", "add", "shop.test");
+            cluster.edge("e").served("shop.test");
+        } finally {
+            await().atMost(PATIENCE).until(freezer.toFile()::delete);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     @NeedsCgroups

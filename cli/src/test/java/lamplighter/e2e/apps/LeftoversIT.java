@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,7 @@ class LeftoversIT {
 
     @Test
     void aProcessThatLeavesItsGroupAsTheGuardDiesIsKilledByTheAgent() throws IOException {
-        Daemon box = cluster.box("a", leavingApp());
+        Daemon box = unwatchedBox(List.of(), leavingApp());
         long escaped = leaveWhileNobodyLooks(box);
 
         DriverIT.guardOf(box).destroyForcibly();
@@ -94,7 +95,7 @@ class LeftoversIT {
     @ValueSource(booleans = {false, true})
     void itIsKilledThoughAgentAndGuardDieTogether(boolean andTheirShell) throws IOException {
         String[] flags = leavingApp();
-        Daemon box = cluster.box("a", flags);
+        Daemon box = unwatchedBox(List.of(), flags);
         long escaped = leaveWhileNobodyLooks(box);
         ProcessHandle guard = DriverIT.guardOf(box);
 
@@ -121,7 +122,7 @@ class LeftoversIT {
 
     @Test
     void andThoughEveryProcessThatNamesTheProgramIsKilled() throws IOException {
-        Daemon box = cluster.box("a", leavingApp());
+        Daemon box = unwatchedBox(List.of(), leavingApp());
         long escaped = leaveWhileNobodyLooks(box);
         List<ProcessHandle> named = Stream.concat(
                         Stream.of(box.process().toHandle()), box.process().descendants())
@@ -143,8 +144,8 @@ class LeftoversIT {
     @ValueSource(booleans = {false, true})
     void andAlsoIfItHasTheAgentsUser(boolean appIsRoot) throws IOException {
         Daemon box = appIsRoot
-                ? cluster.boxUnder(List.of("env", "LAMPLIGHTER_APP_USER=root"), "a", leavingApp())
-                : cluster.boxUnder(cgroup.enterAs(54321), "a", leavingApp());
+                ? unwatchedBox(List.of("env", "LAMPLIGHTER_APP_USER=root"), leavingApp())
+                : unwatchedBox(cgroup.enterAs(54321), leavingApp());
         long escaped = leaveWhileNobodyLooks(box);
 
         DriverIT.killAgentAndGuard(box);
@@ -184,6 +185,14 @@ class LeftoversIT {
         String[] flags = probe.boxFlags();
         flags[0] = "--app-command=" + app;
         return flags;
+    }
+
+    /** One whose guard does not hear of new process groups, as under a container manager that has a seccomp listener of its own. */
+    private Daemon unwatchedBox(List<String> wrapper, String... flags) {
+        var line = new ArrayList<>(
+                List.of("/usr/bin/python3", Probe.ROOT + "/cli/src/test/resources/apps/listening-filter.py"));
+        line.addAll(wrapper);
+        return cluster.boxUnder(line, "a", flags);
     }
 
     /** Leaves agent and guard stopped. */
@@ -257,11 +266,29 @@ class LeftoversIT {
         assertThat(appAndDaemon).noneMatch(Probe::isAlive);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evenADaemonThatHasOnlyJustStarted(boolean asRoot) throws IOException {
+        cluster.ok("cluster", "set", "lease=10s"); // The freeze must come before the guard's timer.
+        cluster.boxUnder(asRoot ? cgroup.enter(0) : cgroup.enterAs(54321), "a", leavingApp());
+        edge.served("shop.test");
+        Files.createFile(dir.resolve("go"));
+        long escaped = pidIn("escaped");
+        cgroup.freeze();
+
+        cluster.box("b", probe.boxFlags());
+        edge.served(
+                "shop.test",
+                answer -> answer.at("/env/LAMPLIGHTER_BOX").asText().equals("b"));
+
+        assertThat(Probe.isAlive(escaped)).isFalse();
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bugs/N2-daemon-runs-for-an-instant-after-a-pause.md", withExceptions = Gap.class)
-    void evenADaemonThatTheGuardHasNotSeen() throws IOException {
-        cluster.ok("cluster", "set", "lease=20s"); // The freeze must come before the guard's timer.
-        long escaped = leaveWhileNobodyLooks(cluster.boxUnder(cgroup.enter(0), "a", leavingApp()));
+    void andOneThatTheGuardCannotHearOf() throws IOException {
+        cluster.ok("cluster", "set", "lease=20s");
+        long escaped = leaveWhileNobodyLooks(unwatchedBox(cgroup.enter(0), leavingApp()));
         cgroup.freeze();
 
         cluster.box("b", probe.boxFlags());

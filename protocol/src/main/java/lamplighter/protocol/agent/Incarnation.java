@@ -283,7 +283,7 @@ final class Incarnation {
         Roster roster = follower.roster();
         if (self != null && roster.hasLeft(self)) {
             Departure departure = roster.departure(id);
-            agent.died("the roster has dropped it" + (departure == null ? "" : ": " + departure.cause()));
+            wasSealed("the roster has dropped it" + (departure == null ? "" : ": " + departure.cause()));
             return;
         }
         if (self == null && roster.floor() > known.floor()) {
@@ -390,12 +390,22 @@ final class Incarnation {
      * hurry then: a recovery of this fleet has waited out its leases.
      */
     private void heardOfDrop(ToBox.Dropped dropped) {
-        Runnable obey = () -> agent.died("an edge has read that the roster dropped it");
+        Runnable obey = () -> wasSealed("an edge has read that the roster dropped it");
         if (Objects.equals(dropped.floor(), follower.roster().floor())) {
             obey.run();
         } else {
             follower.refreshAtOnce(context.after(DROP_CHECK, obey)::cancel);
         }
+    }
+
+    /** A lease ends before its seal (rule 7). If this one still runs, the machine's clock has hidden a pause. */
+    private void wasSealed(String cause) {
+        if (lease.isRunning()) {
+            context.report(
+                    Event.LEASE_OVERRUN,
+                    "it was sealed while its lease seemed to run, so its apps may have run beside their successors");
+        }
+        agent.died(cause);
     }
 
     private void leaseConfirmed() {
@@ -454,6 +464,11 @@ final class Incarnation {
             if (self != null) {
                 keeper.update();
             }
+        }
+
+        @Override
+        public void sealed(String cause) {
+            wasSealed(cause);
         }
 
         @Override

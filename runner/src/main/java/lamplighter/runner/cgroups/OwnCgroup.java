@@ -134,6 +134,18 @@ public final class OwnCgroup {
         return Cgroup.read(cgroup.file("cgroup.procs")).lines().toList();
     }
 
+    /** Whether it is in a cgroup that v1's freezer can hold. Not even SIGKILL takes effect there, so apps would outlast the lease. */
+    public static boolean isUnderV1Freezer() throws IOException {
+        return isUnderV1Freezer(lines("cgroup"), lines("mountinfo"));
+    }
+
+    /** Only the machine's root cgroup has no state. That of a cgroup namespace has its name, but not that. */
+    static boolean isUnderV1Freezer(List<String> memberships, List<String> mounts) {
+        String folder = folders(memberships, mounts).get("freezer");
+        return memberships.stream().anyMatch(line -> line.matches("[0-9]+:([^:]*,)?freezer(,[^:]*)?:/.+"))
+                || (folder != null && Files.exists(Path.of(folder, "freezer.state")));
+    }
+
     /** Only to be read. Its unified folder may not exist. */
     static Cgroup anywhere() throws IOException {
         Map<String, String> folders = folders(lines("cgroup"), lines("mountinfo"));

@@ -1,11 +1,13 @@
 package lamplighter.runner.commands;
 
+import com.google.common.base.Suppliers;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.linux.StopSignal;
 import lamplighter.runner.process.AppLimits;
@@ -29,8 +31,12 @@ public record Command(String program, @Nullable AppUser user) implements RunKind
     private static final List<String> IN_A_USABLE_FOLDER =
             List.of("/bin/sh", "-c", "cd \"${PWD:-/}\" 2>/dev/null || cd /; exec \"$@\"", "sh");
 
+    /** Made only in a guard. */
+    private static final Supplier<NewGroups> NEW_GROUPS = Suppliers.memoize(NewGroups::new);
+
     @Override
     public RunKind create(Enclosures enclosures, Scheduler thread) {
+        var _ = NEW_GROUPS.get(); // Its threads are started while there is room for them.
         if (user != null) {
             user.warnOfClosedProgram(program);
         }
@@ -82,11 +88,14 @@ public record Command(String program, @Nullable AppUser user) implements RunKind
             tools.addAll(IN_A_USABLE_FOLDER);
         }
         try (Pipe output = AppOutput.open(run.app())) {
-            live.endWith(live.enclosure()
-                    .spawn(LateEnvironment.command(tools, variables, program)
-                            .redirectInput(new File("/dev/null"))
-                            .redirectOutput(logsOutput ? output.redirect() : Redirect.DISCARD)
-                            .redirectError(output.redirect())));
+            live.endWith(NEW_GROUPS
+                    .get()
+                    .spawn(
+                            live.enclosure(),
+                            LateEnvironment.command(tools, variables, program)
+                                    .redirectInput(new File("/dev/null"))
+                                    .redirectOutput(logsOutput ? output.redirect() : Redirect.DISCARD)
+                                    .redirectError(output.redirect())));
         }
     }
 }

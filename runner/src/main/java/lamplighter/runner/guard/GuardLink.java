@@ -79,6 +79,7 @@ public final class GuardLink implements AppGuard {
     private volatile boolean heard;
     private volatile Runnable frozenChanged = () -> {};
     private volatile Consumer<Boolean> stuckChanged = _ -> {};
+    private volatile Consumer<Duration> overrun = _ -> {};
 
     // What a new guard must be told. This object's lock keeps older news from overtaking newer.
     private ToGuard.@Nullable Lease lease;
@@ -264,6 +265,11 @@ public final class GuardLink implements AppGuard {
     /** The listener is told, on the scheduler, whether the guard can neither start nor stop a run. It still freezes them, so it is not lost. */
     public void whenStuckChanges(Consumer<Boolean> listener) {
         stuckChanged = listener;
+    }
+
+    /** The listener is told of each lease that ended with the apps unfrozen, and how long ago they were due to be killed. */
+    public void whenOverrun(Consumer<Duration> listener) {
+        overrun = listener;
     }
 
     private void setStuck(boolean stuck) {
@@ -452,6 +458,9 @@ public final class GuardLink implements AppGuard {
             return;
         }
         List<Integer> itsRuns = List.copyOf(runs.keySet());
+        if (!itsRuns.isEmpty()) {
+            dead.overdueBy().ifPresent(overrun);
+        }
         if (dead.isOverdue() && silentFor.compareTo(PING_GAP) > 0 && leaseRuns()) {
             // Under a short lease its timer comes before the silence is over. A pause of the machine costs one ping at
             // most.

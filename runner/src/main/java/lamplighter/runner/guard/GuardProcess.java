@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -164,8 +165,11 @@ final class GuardProcess {
 
     /** Whether the time has come that it last set its kernel timer for. */
     boolean isOverdue() {
-        LocalTick due = killAt;
-        return due != null && !scheduler.now().isBefore(due);
+        return overdueBy().isPresent();
+    }
+
+    Optional<Duration> overdueBy() {
+        return Optional.ofNullable(killAt).map(scheduler.now()::since).filter(late -> !late.isNegative());
     }
 
     void awaitExit(Duration patience) throws InterruptedException {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OwnCgroupTest {
     private static final String CPU =
@@ -35,6 +38,21 @@ class OwnCgroupTest {
 
         assertThat(OwnCgroup.find(List.of("0::/session.scope/lamplighter.agent"), mounts, Cgroup.CONTROLLERS))
                 .isEqualTo(new Cgroup("/my cgroups/session.scope", Map.of()));
+    }
+
+    @Test
+    void onlyTheMachinesRootCgroupIsSafeFromTheOlderFreezer(@TempDir Path freezer) throws IOException {
+        List<String> mounts = List.of("41 36 0:37 / " + freezer + " rw - cgroup cgroup rw,freezer");
+        List<String> atTheTop = List.of("6:freezer:/", "4:memory:/docker/c1", "0::/box.service");
+
+        assertThat(OwnCgroup.isUnderV1Freezer(List.of("0::/box.service"), List.of()))
+                .isFalse();
+        assertThat(OwnCgroup.isUnderV1Freezer(atTheTop, mounts)).isFalse();
+        assertThat(OwnCgroup.isUnderV1Freezer(List.of("6:freezer:/docker/c1"), List.of()))
+                .isTrue();
+
+        Files.createFile(freezer.resolve("freezer.state")); // As in a cgroup namespace.
+        assertThat(OwnCgroup.isUnderV1Freezer(atTheTop, mounts)).isTrue();
     }
 
     @Test

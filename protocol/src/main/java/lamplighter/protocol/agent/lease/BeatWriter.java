@@ -51,6 +51,9 @@ public final class BeatWriter {
         /** No beat of this incarnation can land any more. */
         void stopped(String cause);
 
+        /** The same, since it has been sealed. */
+        void sealed(String cause);
+
         /** The bucket holds an older beat than one that it acknowledged. */
         void wentBack(String evidence);
     }
@@ -274,12 +277,13 @@ public final class BeatWriter {
 
     private void found(Beat beat, ETag foundTag) {
         if (!beat.incarnation().equals(incarnation)) {
-            body.stopped("its name has passed to incarnation " + beat.incarnation());
+            body.sealed("its name has passed to incarnation " + beat.incarnation());
         } else if (beat.sequence() < acknowledgedSequence && beat.sequence() > lastCreate) {
             body.wentBack("the beat of %s went back from number %d to %d"
                     .formatted(box, acknowledgedSequence, beat.sequence()));
         } else if (beat.verdict() != null) {
-            body.stopped("it was %s: %s".formatted(beat.state().text(), beat.cause()));
+            Consumer<String> ended = beat.isSealed() ? body::sealed : body::stopped;
+            ended.accept("it was %s: %s".formatted(beat.state().text(), beat.cause()));
         } else if (beat.sequence() > sequenceAtLastLanding) {
             context.report(Event.BEAT_RECOGNISED, "a beat whose reply was lost had landed");
             landed(beat.sequence(), foundTag);

@@ -177,6 +177,7 @@ public final class Fleet implements AutoCloseable {
                 // Root runs boxes as production does.
                 Map.entry("LAMPLIGHTER_WITHOUT_CGROUPS", Boolean.toString(!IS_ROOT)),
                 Map.entry("LAMPLIGHTER_ALLOW_SHARED_USER", Boolean.toString(!IS_ROOT)),
+                Map.entry("LAMPLIGHTER_ALLOW_V1_FREEZER", "true"),
                 Map.entry("LAMPLIGHTER_BUCKET", "s3://drill"),
                 Map.entry("LAMPLIGHTER_ENDPOINT", endpoint(relay)));
     }

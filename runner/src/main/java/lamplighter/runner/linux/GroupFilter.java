@@ -1,0 +1,110 @@
+package lamplighter.runner.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/**
+ * A seccomp filter that makes {@code setsid} and {@code setpgid} wait until this process has heard of them (seccomp_unotify(2)). It changes
+ * no call's outcome, but that a signal may interrupt the wait. Once this process is dead, both calls fail.
+ */
+public final class GroupFilter {
+    private static final Libc SYSCALL = new Libc("syscall");
+    private static final Libc PRCTL = new Libc("prctl");
+    private static final Libc IOCTL = new Libc("ioctl");
+
+    private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
+    private static final int ARCHITECTURE = IS_ARM ? 0xC00000B7 : 0xC000003E;
+    private static final int SECCOMP = IS_ARM ? 277 : 317;
+    private static final int SETSID = IS_ARM ? 157 : 112;
+    private static final int SETPGID = IS_ARM ? 154 : 109;
+
+    private static final int PR_SET_NO_NEW_PRIVS = 38;
+    private static final int SET_MODE_FILTER = 1;
+
+    /** Without it, older kernels would slow the app down with their defences against speculation. */
+    private static final int FLAG_SPEC_ALLOW = 4;
+
+    private static final int FLAG_NEW_LISTENER = 8;
+    private static final long NOTIF_RECV = 0xC0502100L;
+    private static final long NOTIF_SEND = 0xC0182101L;
+    private static final int FLAG_CONTINUE = 1;
+
+    private static final int LOAD_WORD = 0x20;
+    private static final int JUMP_IF_EQUAL = 0x15;
+    private static final int RETURN = 0x06;
+    private static final int RET_USER_NOTIF = 0x7fc00000;
+    private static final int RET_ALLOW = 0x7fff0000;
+
+    // In a struct seccomp_notif, and then in a struct seccomp_notif_resp.
+    private static final int NOTICE_BYTES = 80;
+    private static final int THREAD = 8;
+    private static final int CALL = 16;
+    private static final int FIRST_ARGUMENT = 32;
+    private static final int ANSWER_BYTES = 24;
+    private static final int ANSWER_FLAGS = 20;
+
+    private final int listener;
+
+    private GroupFilter(int listener) {
+        this.listener = listener;
+    }
+
+    /** For good, on the calling thread and on all that it starts. Empty if it is refused, as beneath another filter with a listener. */
+    public static Optional<GroupFilter> install() {
+        long[] steps = {
+            step(LOAD_WORD, 0, 0, Integer.BYTES),
+            step(JUMP_IF_EQUAL, 0, 4, ARCHITECTURE),
+            step(LOAD_WORD, 0, 0, 0),
+            step(JUMP_IF_EQUAL, 1, 0, SETSID),
+            step(JUMP_IF_EQUAL, 0, 1, SETPGID),
+            step(RETURN, 0, 0, RET_USER_NOTIF),
+            step(RETURN, 0, 0, RET_ALLOW)
+        };
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment program = arena.allocateFrom(
+                    JAVA_LONG,
+                    steps.length,
+                    arena.allocateFrom(JAVA_LONG, steps).address());
+            PRCTL.call(PR_SET_NO_NEW_PRIVS, 1);
+            int listener =
+                    SYSCALL.call(SECCOMP, SET_MODE_FILTER, FLAG_NEW_LISTENER | FLAG_SPEC_ALLOW, program.address());
+            return listener < 0 ? Optional.empty() : Optional.of(new GroupFilter(listener));
+        }
+    }
+
+    /** A struct sock_filter. The jumps count the steps to skip. */
+    private static long step(int code, int ifSo, int ifNot, int value) {
+        return code | (long) ifSo << 16 | (long) ifNot << 24 | (long) value << 32;
+    }
+
+    /** Blocks until one such call is made, and lets it go on once the callback has had the process that may come to lead a group. */
+    public void passNext(IntConsumer leader) {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment notice = arena.allocate(NOTICE_BYTES, Long.BYTES);
+            if (IOCTL.call(listener, NOTIF_RECV, notice.address()) != 0) {
+                return; // This wait, or the caller's, was interrupted.
+            }
+            int caller = (int) Counters.of(Path.of("/proc/" + notice.get(JAVA_INT, THREAD)), "status")
+                    .get("Tgid:");
+            int named = notice.get(JAVA_INT, CALL) == SETPGID ? notice.get(JAVA_INT, FIRST_ARGUMENT) : 0;
+            // A process can name only itself or a child. Any other number is an error, or belongs to a PID namespace.
+            boolean namesAChild = named > 0
+                    && ProcessStat.of(named)
+                            .filter(stat -> stat.parent() == caller)
+                            .isPresent();
+            if (caller > 0) {
+                leader.accept(namesAChild ? named : caller);
+            }
+            MemorySegment answer = arena.allocate(ANSWER_BYTES, Long.BYTES);
+            answer.set(JAVA_LONG, 0, notice.get(JAVA_LONG, 0));
+            answer.set(JAVA_INT, ANSWER_FLAGS, FLAG_CONTINUE);
+            IOCTL.call(listener, NOTIF_SEND, answer.address());
+        }
+    }
+}
