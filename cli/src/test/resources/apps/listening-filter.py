@@ -13,5 +13,5 @@ step = ctypes.create_string_buffer(struct.pack("HBBI", RETURN, 0, 0, ALLOW))
 program = struct.pack("HP", 1, ctypes.addressof(step))
 listener = ctypes.CDLL(None).syscall(SECCOMP, SET_MODE_FILTER, NEW_LISTENER, program)
 if listener >= 0:  # Otherwise there is one already.
-    os.set_inheritable(listener, True)  # noqa: FBT003
+    os.set_inheritable(listener, True)
 os.execvp(sys.argv[1], sys.argv[1:])

@@ -244,7 +244,7 @@ class TerminationTest {
                                 .waitFor()
                         == 0;
         for (Table table : Arrays.stream(Table.values())
-                .sorted(Comparator.comparing(one -> one.timeout.toHours()))
+                .sorted(Comparator.comparingLong(one -> one.timeout.toHours()))
                 .toList()) {
             if (hasTools || table != Table.NPM_AND_INITS) {
                 stop(table);
