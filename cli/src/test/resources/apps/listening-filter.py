@@ -1,4 +1,4 @@
-"""Executes its arguments beneath a seccomp filter that allows everything, and has a listener. Linux then refuses a second."""
+"""Executes its arguments beneath a seccomp listener that allows everything. Linux then refuses a second."""
 
 import ctypes
 import os
