@@ -18,7 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The directions in which the code may depend. */
 class ArchitectureTest {
     private static final String PROTOCOL = "lamplighter.protocol..";
-    private static final String[] WITHOUT_IO = {PROTOCOL, "lamplighter.apps..", "lamplighter.operator.."};
+    private static final String[] WITHOUT_IO = {
+        PROTOCOL, "lamplighter.apps..", "lamplighter.operator..", "lamplighter.volume.."
+    };
     private static final JavaClasses SHIPPED = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("lamplighter");
@@ -26,8 +28,8 @@ class ArchitectureTest {
     @Test
     void modulesDependInwards() {
         var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module :
-                "protocol apps operator s3 node transport runner box edge store drill cli".split(" ", -1)) {
+        for (String module : "protocol apps operator volume s3 node keeper transport runner box edge store drill cli"
+                .split(" ", -1)) {
             modules = modules.layer(module).definedBy("lamplighter." + module + "..");
         }
         modules.whereLayer("protocol")
@@ -36,6 +38,10 @@ class ArchitectureTest {
                 .mayOnlyAccessLayers("protocol")
                 .whereLayer("operator")
                 .mayOnlyAccessLayers("protocol")
+                .whereLayer("volume")
+                .mayOnlyAccessLayers("protocol")
+                .whereLayer("keeper")
+                .mayOnlyAccessLayers("protocol", "volume", "s3", "node")
                 .whereLayer("s3")
                 .mayOnlyAccessLayers("protocol")
                 .whereLayer("node")

@@ -10,12 +10,13 @@ import java.util.List;
 
 /** The stand-in for S3 on a free port of the loopback, with a bucket in it. */
 final class StoreProcess implements AutoCloseable {
+    final String endpoint;
     private final Process process;
-    private final String endpoint;
 
-    StoreProcess(Path data) throws IOException {
-        process = launcher(List.of("store", "--listen=127.0.0.1:0", "--data=" + data))
-                .start();
+    StoreProcess(Path data, String... flags) throws IOException {
+        var arguments = new ArrayList<>(List.of("store", "--listen=127.0.0.1:0", "--data=" + data));
+        arguments.addAll(List.of(flags));
+        process = launcher(arguments).start();
         endpoint = process.inputReader(UTF_8).readLine();
         var init =
                 command("init").redirectOutput(ProcessBuilder.Redirect.DISCARD).start();

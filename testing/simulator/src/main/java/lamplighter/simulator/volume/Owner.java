@@ -124,6 +124,7 @@ final class Owner extends Actor implements Contents {
         return volume != null;
     }
 
+    /** The restore that it has ordered. One that was answered with an ending may still land. */
     @Nullable
     Restore restoring() {
         return restoring;
@@ -155,7 +156,6 @@ final class Owner extends Actor implements Contents {
         var restore = new Restore(random.oneOf(volume().snapshots()).id(), site.newName("undo"));
         restoring = restore;
         volume().restore(restore.snapshot(), restore.undo(), hearing(restore.toString(), result -> {
-            restoring = null;
             if (!(result instanceof Ending)) {
                 site.count(result instanceof SaveResult.Saved ? Outcome.RESTORED : Outcome.RESTORE_REFUSED);
                 begin();
