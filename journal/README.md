@@ -71,6 +71,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Stopping as Docker does, and then some](stopping-as-docker-does.md)
 - [Keeping apps apart and below the guard](isolation.md)
 - [Containers without a script](containers.md)
+- [The kernel routes containers' traffic](routing-containers.md)
 - [Measuring the machine, and keeping the box's own share of it](measuring-the-machine.md)
 - [An app's life in the protocol](app-life-in-the-protocol.md)
 - [Stopping a library box's apps](library-lease.md)

@@ -88,7 +88,7 @@ upgrade of the JDK replaces the helper that `POSIX_SPAWN` needs. Calling the C l
 | A proxy in the agent | Our own code for TCP, and no UDP |
 | **A router namespace with one slirp4netns** | Chosen. Only outgoing traffic pays. |
 
-Only the last was built. To a stand-in one link away:
+Only the last was built, and 0.7.0 [replaced it](routing-containers.md). To a stand-in one link away:
 
 | | download | upload | connect |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # G441: a write arrives late after a planned move
 
-**Found by** the work on [G440](G440-data-leaves-after-the-lease.md). **Not fixed: both tries were undone.**
+**Found by** the work on [G440](G440-data-leaves-after-the-lease.md). **Fixed in 0.7.0, on a box that is root, at the third try.**
 
 **How it shows.** A box loses its way to a database, and keeps the bucket. An app writes, and is then drained to another box. When the cut heals, the write arrives, though the successor is serving.
 By the code, a restart does the same. So does the death of the guard alone, since the agent seals at once and the filter stays open for the rest of the lease.
@@ -28,4 +28,8 @@ So it trades a late write for a lost one, even where no successor runs. Sparing 
 
 None stops a write that waits in the network, or in the database's own socket. Only the generation does.
 
-**Test.** `LateWritesIT.likewiseAcrossAPlannedMove`, `likewiseIfTheBoxGetsSigtermDuringTheCut` and `likewiseAcrossAContainersMove`, all expected to fail.
+**Fix.** A run's sockets flow until a successor is due, and for one stop timeout from its end even then. They are then reset, and a container's link is removed.
+So a sleep is spared after all: the app wakes elsewhere only after a release, which this box controls, or a seal. An agent whose guard has died shuts the filter before it seals.
+[The containers' network](../routing-containers.md) has the design. The price is [G585](G585-box-stop-drops-a-containers-data.md).
+
+**Test.** The `likewise…` tests of `LateWritesIT`. Three of their cases were expected to fail before.

@@ -18,5 +18,6 @@ A list in the guard's memory would not do, since boxes that share a parent cgrou
 **Cost.** A stopped app's session keeps its locks during a lapse, as a frozen app's does. Its data goes on at TCP's next try, since no process has a descriptor by which to [wake it](G512-outage-restarts-a-sending-app.md).
 
 **What is left.** The kernel gives up a closed socket that can send nothing, as it does in a cut. Here its last try came after 250 s. Letting that data pass during the lapse would bring back G440: the box cannot tell whether a successor runs.
+Since 0.7.0 the guard logs such a loss: a socket that closed first and has vanished, with no FIN-WAIT or TIME-WAIT left, was given up. [G585](G585-box-stop-drops-a-containers-data.md) is the same limit for a successor that is due.
 
 **Test.** `LateDataTest.unlessItResumes`, `andThoughItsBoxLeavesAsItResumes` and `ifItCannotResume…`. `aStoppedAppsDataOutlastsALapseOfAnyLength` is expected to fail.

@@ -1,6 +1,6 @@
 # G585: a box that stops drops what a container had yet to send
 
-**Found by** an independent test of the clients and connectors, with the script `box-stop-drops-a-containers-data`. 0.6.0 has it too. **Not fixed: the one try was undone.**
+**Found by** an independent test of the clients and connectors, with the script `box-stop-drops-a-containers-data`. 0.6.0 has it too. **A stated limit since 0.7.0.**
 
 **How it shows.** A container writes faster than its collector reads, and its box gets SIGTERM. The collector gets 753 of 974 events, and then an orderly end. After `apps restart` it gets all.
 
@@ -15,7 +15,8 @@
 
 It also thawed an incarnation that was over, which nothing else does.
 
-**Left to try.** Any fixed wait loses a slower peer's data, and holds up the box's restart, since the unit waits for the guard. The uplink would have to outlive its guard until its connections end.
-Today the dead man's switch and the box's next agent both kill it. That was not built, for lack of time.
+**Why it stays.** Bytes that a peer has not taken can only be delivered after the successor has acted, which is [G441](G441-late-write-after-a-planned-move.md), awaited without bound, or dropped.
+Nobody confirmed them, so they are dropped. With [the kernel's routing](../routing-containers.md) the box waits one stop timeout from the run's end, logs the count, and resets the peer, who no longer takes a part for the whole.
+The same now holds for a restart or a move, and for plain processes, which brings [G560](G560-stop-drops-flowing-data.md) back for those. A sleep drops nothing.
 
-**Test.** `LateWritesIT.aContainersDataReachesASlowReaderThoughItsBoxStops`, expected to fail. With `apps restart` in place of its SIGTERM, the data arrives.
+**Test.** `LateWritesIT.aBoxThatStopsWaitsForASlowReaderWithinTheStopTimeout` and `afterThatTheReaderGetsAResetAndTheLogSaysWhatWasDropped`. They replace an expected failure, which demanded the data without bound.

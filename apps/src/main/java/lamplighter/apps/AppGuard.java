@@ -1,8 +1,11 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppId;
 
 /** What keeps a box's apps from running past its lease, even while the agent does not run (rule 7). */
 public interface AppGuard {
@@ -39,6 +42,18 @@ public interface AppGuard {
 
     /** The incarnation is over, and its apps are gone. */
     void leaseGivenUp();
+
+    /** An app whose last run is gone, and whose sockets are still sending what that run wrote. */
+    record Sender(int slot, AppId app) {}
+
+    /**
+     * Completes once the chosen can send no more, which must come before any successor may act (rule 24). On the traffic thread.
+     *
+     * @param atOnce false to let their data flow until one stop timeout after each run's end
+     */
+    default CompletableFuture<Void> cut(Predicate<Sender> chosen, boolean atOnce) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** Whether it has stopped the apps, which it may do before it is told of a lapse. */
     default boolean isFrozen() {

@@ -340,7 +340,12 @@ public final class HostedApps implements Apps {
 
     @Override
     public void evict(AppTenure app, Runnable done) {
-        whileOpen(app.tenure(), slotApps -> slotApps.evict(app, done));
+        whileOpen(
+                app.tenure(),
+                slotApps -> slotApps.evict(app, () -> {
+                    var _ = guard.cut(sender -> sender.app().equals(app.app().id()), false)
+                            .thenRun(done);
+                }));
     }
 
     private void whileOpen(Tenure tenure, Consumer<SlotApps> action) {
@@ -394,13 +399,13 @@ public final class HostedApps implements Apps {
     @Override
     public void retire(Tenure tenure, Runnable done) {
         host.events().slotHandedOver();
-        traffic.execute(() -> confirm(vacate(tenure, SlotApps::retire), done));
+        traffic.execute(() -> confirm(thenCut(vacate(tenure, SlotApps::retire), tenure, false), done));
     }
 
     @Override
     public void kill(Tenure tenure, Runnable done) {
         host.events().slotLost();
-        traffic.execute(() -> confirm(vacate(tenure, SlotApps::kill), done));
+        traffic.execute(() -> confirm(thenCut(vacate(tenure, SlotApps::kill), tenure, true), done));
     }
 
     @Override
@@ -421,8 +426,14 @@ public final class HostedApps implements Apps {
 
     private CompletableFuture<Void> killEverything() {
         return CompletableFuture.allOf(List.copyOf(appsBySlot.values()).stream()
-                .map(slotApps -> vacate(slotApps.tenure(), SlotApps::kill))
-                .toArray(CompletableFuture[]::new));
+                        .map(slotApps -> vacate(slotApps.tenure(), SlotApps::kill))
+                        .toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> guard.cut(_ -> true, true));
+    }
+
+    /** An app that has long been asleep may be among those that still send. */
+    private CompletableFuture<Void> thenCut(CompletableFuture<Void> vacated, Tenure tenure, boolean atOnce) {
+        return vacated.thenCompose(_ -> guard.cut(sender -> sender.slot() == tenure.slot(), atOnce));
     }
 
     private CompletableFuture<Void> vacate(Tenure tenure, Function<SlotApps, CompletableFuture<Void>> how) {

@@ -97,6 +97,9 @@ public final class BoxCommand implements Callable<Integer> {
         }
 
         boolean drained = leave(agent, guard, refused.isDone());
+        if (guard.lost().isDone() && runner.isPresent()) {
+            runner.get().kind().guardHasDied();
+        }
         succession
                 .drainRetired()
                 .completeOnTimeout(null, agent.delivery().toMillis(), MILLISECONDS)

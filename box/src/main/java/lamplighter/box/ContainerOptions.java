@@ -29,7 +29,7 @@ final class ContainerOptions {
 
     private static final String INIT = "catatonit";
     private static final List<String> TOOLS =
-            List.of(INIT, "skopeo", "umoci", "slirp4netns", "nft", "ip", "unshare", "nsenter", "setpriv");
+            List.of(INIT, "skopeo", "umoci", "nft", "iptables", "unshare", "nsenter", "setpriv");
 
     @Option(
             names = "--app-runtime",
@@ -115,7 +115,7 @@ final class ContainerOptions {
                 TOOLS.stream().filter(tool -> Program.find(tool).isEmpty()).toList();
         if (!missing.isEmpty()) {
             throw new IllegalArgumentException("--app-runtime needs " + String.join(", ", missing)
-                    + " on the PATH. On Debian: apt install runc catatonit skopeo umoci slirp4netns nftables iproute2");
+                    + " on the PATH. On Debian: apt install runc catatonit skopeo umoci nftables iptables");
         }
         return new ContainerSettings(
                 forEveryUser(AppOptions.program("--app-runtime", Objects.requireNonNull(runtime))),

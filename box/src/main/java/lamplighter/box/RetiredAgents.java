@@ -1,8 +1,10 @@
 package lamplighter.box;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import lamplighter.apps.AppGuard;
 import lamplighter.apps.Carrier;
 import lamplighter.apps.RequestNote;
@@ -63,6 +65,11 @@ final class RetiredAgents implements AppGuard {
     @Override
     public void leaseGivenUp() {
         guard.leaseGivenUp();
+    }
+
+    @Override
+    public CompletableFuture<Void> cut(Predicate<Sender> chosen, boolean atOnce) {
+        return guard.cut(chosen, atOnce);
     }
 
     @Override

@@ -53,10 +53,25 @@ public record NetworkNamespace(long pid, long cookie) {
         });
     }
 
+    /** Makes a new one, which lasts while the result or a socket in it is open. Not for a virtual thread. */
+    public static SystemCall.Descriptor create() throws IOException {
+        return away(() -> SystemCall.UNSHARE.call(CLONE_NEWNET), () -> SystemCall.open("/proc/thread-self/ns/net"));
+    }
+
+    /** As {@link #inside(Action)}, for one that is held open. */
+    public static <T> T inside(SystemCall.Descriptor there, Action<T> action) throws IOException {
+        return away(() -> SystemCall.SETNS.call(there.number(), CLONE_NEWNET), action);
+    }
+
     private static <T> T enter(long pid, Action<T> action) throws IOException {
-        try (var home = SystemCall.open("/proc/thread-self/ns/net");
-                var there = open(pid)) {
-            SystemCall.SETNS.call(there.number(), CLONE_NEWNET);
+        try (var there = open(pid)) {
+            return inside(there, action);
+        }
+    }
+
+    private static <T> T away(Action<Long> move, Action<T> action) throws IOException {
+        try (var home = SystemCall.open("/proc/thread-self/ns/net")) {
+            var _ = move.call();
             try {
                 return action.call();
             } finally {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import lamplighter.apps.AppGuard;
 import lamplighter.apps.Machine;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
@@ -207,6 +208,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
                     socketsByRun.put(run, new RunSockets(sockets, address, guard.membersOf(run)));
                 }
                 listener.started(run, address);
+            }
+
+            @Override
+            public void stillSending(int run) {
+                guard.stillSending(run, new AppGuard.Sender(tenure.slot().slot(), launched.app()));
             }
 
             @Override

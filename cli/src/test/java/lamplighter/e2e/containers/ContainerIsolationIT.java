@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -29,14 +28,12 @@ class ContainerIsolationIT {
     private Cluster cluster;
     private Daemon edge;
     private Daemon box;
-    private String machinesNetwork;
     private String bystanderStarted;
 
     @BeforeAll
     void startFleet(@TempDir Path dir) throws IOException {
         Path layout = TestImages.layout();
         machine = new Machine(dir);
-        machinesNetwork = machinesNetwork();
         cluster = Cluster.startUnder(machine.wrapper(), dir);
         edge = cluster.edge("e");
         box = cluster.box(
@@ -110,8 +107,8 @@ class ContainerIsolationIT {
     }
 
     @Test
-    void theUplinksOwnAddressesLeadToNoPortOfTheMachine() {
-        assertThat(fetch("169.254.64.2")).contains("Connection refused");
+    void theRoutersOwnAddressesLeadToNoPortOfTheMachine() {
+        assertThat(fetch("169.254.64.1")).contains("Connection refused");
         assertThat(fetch("$(awk '{print $2}' /etc/resolv.conf)")).contains("Connection refused");
     }
 
@@ -151,31 +148,20 @@ class ContainerIsolationIT {
 
     @Test
     void onlyTheBoxReachesItsPort() {
-        String port = in("bystander", "ip -4 -o address show eth0 | awk '{print $4}'") + ":8080";
+        String port = in("bystander", "ip -4 -o address show eth0 | awk -F '[ /]+' '{print $4}'") + ":8080";
 
         assertThat(in("bystander", FETCH.formatted(port))).isEqualTo("A shell.");
         assertThat(fetch(port)).contains("Connection refused");
         assertThat(machine.sh(FETCH.formatted("127.0.0.1:8080"))).contains("Connection refused");
-        assertThat(machinesNetwork())
-                .as("the machine has no link or route to it")
-                .isEqualTo(machinesNetwork);
+        assertThat(machine.sh(FETCH.formatted(port))).contains("Connection refused");
     }
 
     @Test
-    void anUplinkThatDiesIsReplaced() throws IOException {
-        ProcessHandle uplink = box.process()
-                .descendants()
-                .filter(process -> process.info().command().orElse("").endsWith("/slirp4netns"))
-                .findFirst()
-                .orElseThrow();
-        assertThat(Files.readString(Path.of("/proc/" + uplink.pid(), "status")))
-                .doesNotContain("Uid:\t0")
-                .contains("Seccomp:\t2");
+    void anUplinkThatIsRemovedIsReplaced() {
+        machine.sh("ip link delete $(ip -o link | grep -o 'lamplighter[0-9]*')");
 
-        uplink.destroyForcibly();
-
-        await().atMost(Cluster.PATIENCE)
-                .until(() -> !uplink.isAlive() && fetch(Machine.OUTSIDE).equals("reached"));
+        await().atMost(Cluster.PATIENCE).until(() -> fetch(Machine.OUTSIDE).equals("reached"));
+        assertThat(fetch(Machine.OWN)).contains("Connection refused");
     }
 
     @Test
@@ -236,11 +222,6 @@ class ContainerIsolationIT {
                 .contains("50000");
         assertThat(in("forker", "for i in $(seq 100); do sleep 30 >/dev/null 2>&1 & done"))
                 .contains("can't fork");
-    }
-
-    private String machinesNetwork() {
-        return machine.sh(
-                "ip -br link | cut -d' ' -f1; ip -4 route | cut -d' ' -f1-3; nft list ruleset; cat /proc/sys/net/ipv4/ip_forward");
     }
 
     private void awaitLogged(String pattern) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,20 +19,27 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An app's database is on another machine, and the way there can be cut. */
+@Execution(ExecutionMode.CONCURRENT)
 class LateWritesIT {
     /** It notes what its one session sends, and that session's end. */
     private static final String DATABASE = """
-            import contextlib, os, socket, time
+            import os, socket, time
             server = socket.create_server(("%s", 5432))
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
             print("up")
-            with contextlib.suppress(ConnectionResetError):
+            try:
                 for line in server.accept()[0].makefile():
                     print(line.strip())
                     while line.strip() == "wait" and not os.path.exists("go"):
                         time.sleep(0.1)
+            except ConnectionResetError:
+                open("reset", "w")
             print("ended")
             """.formatted(Machine.OUTSIDE);
 
@@ -107,7 +115,6 @@ class LateWritesIT {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
     void likewiseAcrossAPlannedMove() throws IOException {
         keepClosedSockets();
         serveFrom("a");
@@ -117,13 +124,10 @@ class LateWritesIT {
         cluster.ok("drain", "a");
         awaitAnswerFrom("b");
 
-        if (heal().contains("late")) {
-            throw new Gap();
-        }
+        assertThat(heal()).containsExactly("up", "first", "ended");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
     void likewiseIfTheBoxGetsSigtermDuringTheCut() throws IOException {
         keepClosedSockets();
         Daemon box = serveFrom("a");
@@ -134,9 +138,7 @@ class LateWritesIT {
         awaitAnswerFrom("b");
         start("a");
 
-        if (heal().contains("late")) {
-            throw new Gap();
-        }
+        assertThat(heal()).containsExactly("up", "first", "ended");
     }
 
     @Test
@@ -152,47 +154,153 @@ class LateWritesIT {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G441-late-write-after-a-planned-move.md", withExceptions = Gap.class)
-    void likewiseAcrossAContainersMove() throws IOException {
+    void likewiseAcrossARestartOfTheApp() throws IOException {
         keepClosedSockets();
-        String image = "--app-image=oci:" + TestImages.layout() + ":shell";
-        cluster.box("a", "--app-runtime=runc", image, "--app-env=PLACE=a");
+        Daemon box = serveFrom("a");
+        writeIntoACut();
+        cluster.ok("apps", "restart", "shop.test");
+        awaitAnswerFrom("a");
+
+        assertThat(heal()).containsExactly("up", "first", "ended");
+        box.awaitLog("dropped 5 bytes that its last run had yet to deliver, and reset its connection to "
+                + Machine.OUTSIDE + ":5432");
+    }
+
+    /** Its agent seals at once, long before the lease would have ended. */
+    @Test
+    void likewiseAcrossACrashOfTheGuard() throws IOException {
+        keepClosedSockets();
+        Daemon box = serveFrom("a");
+        start("b");
+        cluster.awaitSettled(2);
+        writeIntoACut();
+        guardOf(box).destroyForcibly();
+        awaitAnswerFrom("b");
+
+        assertThat(heal()).containsExactly("up", "first", "ended");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drain", "restart", "SIGTERM", "agent's crash", "guard's crash", "pause"})
+    void likewiseAContainers(String event) throws IOException {
+        Daemon box = startWithContainers("a");
         await().atMost(PATIENCE).until(() -> inContainer("echo $PLACE"), "a"::equals);
-        cluster.box("b", "--app-runtime=runc", image, "--app-env=PLACE=b");
+        startWithContainers("b");
         cluster.awaitSettled(2);
         inContainer("echo first >/tmp/q; (tail -f /tmp/q | nc " + Machine.OUTSIDE + " 5432) >/dev/null 2>&1 &");
         cutAfterTheFirstWrite();
         inContainer("echo late >>/tmp/q");
-        await().atMost(PATIENCE).until(() -> machine.sh("ss -Htn dport = 5432 | awk '{print $3}'"), "5"::equals);
-        cluster.ok("drain", "a");
-        await().atMost(PATIENCE).until(() -> inContainer("echo $PLACE"), "b"::equals);
-
-        if (heal().contains("late")) {
-            throw new Gap();
+        await().atMost(PATIENCE).until(() -> inContainer("netstat -tn | awk '/:5432/ {print $3}'"), "5"::equals);
+        switch (event) {
+            case "drain" -> cluster.ok("drain", "a");
+            case "restart" -> cluster.ok("apps", "restart", "shop.test");
+            case "SIGTERM" -> terminate(box);
+            case "agent's crash" -> box.kill();
+            case "guard's crash" -> guardOf(box).destroyForcibly();
+            default ->
+                TestImages.sh(
+                        "kill -STOP $1 $2", box.process().pid(), guardOf(box).pid());
         }
+        await().atMost(PATIENCE).until(() -> inContainer("test -e /tmp/q || echo new"), "new"::equals);
+        if (event.equals("pause")) {
+            box.signal("CONT");
+        } else if (event.matches("SIGTERM|.*crash")) {
+            await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+            startWithContainers("a"); // The cut has lost the reset, and the box's next guard tells the database.
+        }
+
+        assertThat(heal()).containsExactly("up", "first", "ended");
     }
 
-    /** The numbers before "last" overfill the uplink, and those after it push it out of the container's pipe. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/G585-box-stop-drops-a-containers-data.md", withExceptions = Gap.class)
-    void aContainersDataReachesASlowReaderThoughItsBoxStops() throws IOException {
-        machine.sh("echo 4096 16384 65536 >/proc/sys/net/ipv4/tcp_wmem");
-        Daemon box = cluster.box("a", "--app-runtime=runc", "--app-image=oci:" + TestImages.layout() + ":shell");
-        await().atMost(PATIENCE).until(() -> inContainer("echo up"), "up"::equals);
-        inContainer("((echo wait; seq 150000; echo last; seq 30000; echo yes >/tmp/sent; sleep 600) | nc "
-                + Machine.OUTSIDE + " 5432) >/dev/null 2>&1 &");
-        await().atMost(PATIENCE).until(() -> inContainer("cat /tmp/sent"), "yes"::equals);
+    void aSleepingContainersDataFlowsOnPastItsStopTimeout() throws IOException {
+        Daemon box = startWithContainers("a", "--idle-timeout=3s", "--stop-timeout=100ms");
+        writeToASlowReader();
+        await().atMost(PATIENCE).until(() -> client(box).isEmpty());
+        await().during(Duration.ofSeconds(5))
+                .atMost(PATIENCE)
+                .until(() -> !box.log().contains("dropped"));
+
+        assertThat(letTheReaderGoOn()).contains("last");
+        assertThat(dir.resolve("reset")).doesNotExist();
         terminate(box);
+        assertThat(box.log()).doesNotContain("its last run");
+    }
+
+    @Test
+    void ifTheKernelGivesThatDataUpTheLogSaysSoAndTheReaderIsReset() throws IOException {
+        Daemon box = startWithContainers("a", "--idle-timeout=3s");
+        writeToASlowReader();
+        machine.sh(
+                "nsenter --net=/proc/$1/ns/net sh -c 'echo 1 >/proc/sys/net/ipv4/tcp_orphan_retries'",
+                client(box).orElseThrow().pid());
+        cutTheDatabaseOff();
+
+        box.awaitLogPattern("up to \\d{4,} bytes of its last run were never delivered to " + Machine.OUTSIDE);
+        machine.sh("nsenter --net=world nft delete table inet cut");
+
+        assertThat(letTheReaderGoOn()).doesNotContain("last");
+        assertThat(dir.resolve("reset")).exists();
+    }
+
+    @Test
+    void aBoxThatStopsWaitsForASlowReaderWithinTheStopTimeout() throws IOException {
+        Daemon box = startWithContainers("a", "--stop-timeout=60s");
+        writeToASlowReader();
+        box.signal("TERM");
+        await().atMost(PATIENCE).until(() -> client(box).isEmpty());
+
+        assertThat(letTheReaderGoOn()).contains("last");
+        await().atMost(PATIENCE).until(() -> !box.process().isAlive());
+    }
+
+    @Test
+    void afterThatTheReaderGetsAResetAndTheLogSaysWhatWasDropped() throws IOException {
+        Daemon box = startWithContainers("a", "--stop-timeout=1s");
+        writeToASlowReader();
+        terminate(box);
+
+        assertThat(letTheReaderGoOn()).doesNotContain("last");
+        assertThat(dir.resolve("reset")).exists();
+        assertThat(box.log()).containsPattern("dropped \\d{4,} bytes that its last run had yet to deliver");
+    }
+
+    private Daemon startWithContainers(String name, String... more) {
+        var flags = new ArrayList<>(List.of(more));
+        flags.addAll(List.of(
+                "--app-runtime=runc", "--app-image=oci:" + TestImages.layout() + ":shell", "--app-env=PLACE=" + name));
+        return cluster.box(name, flags.toArray(String[]::new));
+    }
+
+    private static ProcessHandle guardOf(Daemon box) {
+        return box.process().children().findFirst().orElseThrow();
+    }
+
+    private static Optional<ProcessHandle> client(Daemon box) {
+        return box.process()
+                .descendants()
+                .filter(process -> process.info().commandLine().orElse("").endsWith(Machine.OUTSIDE + " 5432"))
+                .findAny();
+    }
+
+    /** Writes more than the reader's socket holds, and then the line "last". Returns once the container's own socket has the rest. */
+    private void writeToASlowReader() {
+        await().atMost(PATIENCE).until(() -> inContainer("echo up"), "up"::equals);
+        inContainer("echo wait >/tmp/q; (tail -f /tmp/q | nc " + Machine.OUTSIDE + " 5432) >/dev/null 2>&1 &");
+        awaitAtTheDatabase("wait");
+        inContainer("seq 2500 >/tmp/more; echo last >>/tmp/more; cat /tmp/more >>/tmp/q");
+        String received = "nsenter --net=world ss -Htn sport = 5432 | awk '{print $2}'";
+        await().atMost(PATIENCE).until(() -> {
+            int unsent = Integer.parseInt(inContainer("netstat -tn | awk '/:5432/ {print $3}'"));
+            return unsent + Integer.parseInt(machine.sh(received)) == Integer.parseInt(inContainer("wc -c </tmp/more"));
+        });
+    }
+
+    /** Returns all that it has noted, once the session has ended. */
+    private List<String> letTheReaderGoOn() throws IOException {
         Files.createFile(dir.resolve("go"));
         awaitAtTheDatabase("ended");
-
-        if (!Files.readAllLines(dir.resolve("database")).contains("last")) {
-            throw new Gap();
-        }
-    }
-
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
+        return Files.readAllLines(dir.resolve("database"));
     }
 
     @Test
@@ -231,6 +339,10 @@ class LateWritesIT {
 
     private void cutAfterTheFirstWrite() {
         awaitAtTheDatabase("first");
+        cutTheDatabaseOff();
+    }
+
+    private void cutTheDatabaseOff() {
         machine.sh(
                 "nsenter --net=world nft \"$1\"",
                 "table inet cut { chain in { type filter hook input priority 0; tcp dport 5432 drop; }; }");

@@ -138,6 +138,11 @@ public final class RunCgroups implements Enclosures {
     }
 
     @Override
+    public @Nullable Integer sendFilter() {
+        return sending.map(SendDeadline::id).orElse(null);
+    }
+
+    @Override
     public void sendFreely() {
         sending.ifPresent(SendDeadline::lift);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.image.Pins;
 import lamplighter.runner.network.Firewall;
+import lamplighter.runner.network.Router;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.RunKind;
 
@@ -38,6 +39,16 @@ public record ContainerSettings(
     @Override
     public void boxStarts() throws IOException {
         new Pins(Path.of(imageFolder)).forgetUnlessInUse();
+    }
+
+    @Override
+    public void guardHasDied() throws IOException {
+        Router.clearLeftovers(redialsFolder());
+    }
+
+    /** It lies in the box's folder, as the images do. */
+    Path redialsFolder() {
+        return Path.of(imageFolder).resolveSibling("container-redials");
     }
 
     @Override

@@ -34,6 +34,7 @@ final class Containers implements RunKind {
     private final ContainerSettings settings;
     private final Images images;
     private final DiskWatch diskWatch;
+    private final Router router;
     private final Sandboxes sandboxes;
     private final RuntimeConfig config;
 
@@ -49,7 +50,7 @@ final class Containers implements RunKind {
                 thread,
                 fetchers);
         var _ = workers("disk", 1).scheduleWithFixedDelay(this::tendImages, 0, DISK_LOOK_SECONDS, SECONDS);
-        var router = new Router(settings.firewall(), enclosures);
+        router = new Router(settings.firewall(), settings.redialsFolder());
         sandboxes =
                 new Sandboxes(settings, enclosures, router, thread, workers("sandboxes", Sandboxes.MOST_MADE_AT_ONCE));
     }
@@ -92,7 +93,17 @@ final class Containers implements RunKind {
 
     @Override
     public void close() {
-        sandboxes.close();
+        router.cutAll();
+    }
+
+    @Override
+    public void guardExits() {
+        router.close();
+    }
+
+    @Override
+    public boolean givesOwnNetworks() {
+        return true;
     }
 
     private ContainerSpec specOf(LiveRun live) {

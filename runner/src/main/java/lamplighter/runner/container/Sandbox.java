@@ -9,6 +9,7 @@ import lamplighter.node.NetworkNamespace;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.Signal;
 import lamplighter.runner.network.Router;
+import lamplighter.runner.network.RunLink;
 import lamplighter.runner.process.AppOutput;
 import lamplighter.runner.process.Pipe;
 import lamplighter.runner.run.Enclosure;
@@ -42,7 +43,7 @@ final class Sandbox {
     private final ProcessHandle runtime;
     private final NetworkNamespace network;
     private final Bundle bundle;
-    private final Runnable disconnect;
+    private final RunLink link;
     private List<ProcessHandle> inits = List.of();
 
     /** Blocks, also for as long as the apps are frozen. */
@@ -84,7 +85,7 @@ final class Sandbox {
                 .orElseThrow(() -> new IOException("its process has ended"));
         network = NetworkNamespace.of(process.pid());
         bundle = new Bundle(process, ids, Path.of(settings.init()));
-        disconnect = router.connect(network);
+        link = router.connect(network);
     }
 
     boolean isAlive() {
@@ -100,7 +101,8 @@ final class Sandbox {
         live.adopt(enclosure);
         live.endWith(process);
         live.carriedBy(this::carriers);
-        live.whenGone(this::release);
+        live.whenGone(ids::close);
+        live.networkIs(link);
     }
 
     /** Blocks, since it mounts the image. */
@@ -141,11 +143,7 @@ final class Sandbox {
 
     /** For one that no run has taken. */
     void discard() {
-        Discard.enclosure(enclosure, this::release);
-    }
-
-    private void release() {
-        disconnect.run();
-        ids.close();
+        link.discard();
+        Discard.enclosure(enclosure, ids::close);
     }
 }

@@ -1,21 +1,17 @@
 package lamplighter.runner.container;
 
 import static java.lang.System.Logger.Level.WARNING;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.network.Router;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a few sandboxes ready, so that a wake waits for no cgroup, namespace or link. Each serves one run, of any app and
@@ -34,21 +30,14 @@ final class Sandboxes {
     private final Enclosures enclosures;
     private final Router router;
     private final Scheduler thread;
-    private final ScheduledExecutorService makers;
+    private final Executor makers;
     private final Deque<Sandbox> spares = new ArrayDeque<>();
     private final Deque<Wish> wishes = new ArrayDeque<>();
     private int beingMade;
-    private @Nullable Future<?> tending;
-    private volatile @Nullable String lastTrouble;
 
     private record Wish(LiveRun live, Consumer<Sandbox> then) {}
 
-    Sandboxes(
-            ContainerSettings settings,
-            Enclosures enclosures,
-            Router router,
-            Scheduler thread,
-            ScheduledExecutorService makers) {
+    Sandboxes(ContainerSettings settings, Enclosures enclosures, Router router, Scheduler thread, Executor makers) {
         this.settings = settings;
         this.enclosures = enclosures;
         this.router = router;
@@ -61,16 +50,6 @@ final class Sandboxes {
         spares.forEach(Sandbox::discard);
         spares.clear();
         make(SPARES);
-        if (tending == null) {
-            tending = makers.scheduleWithFixedDelay(this::tendRouter, 1, 1, SECONDS);
-        }
-    }
-
-    /** The router's uplink ends with the box's cgroup, and is not to be started again. */
-    void close() {
-        if (tending != null) {
-            tending.cancel(false);
-        }
     }
 
     /** Gives the run a sandbox, unless it ends first; or else ends it with the cause. */
@@ -130,18 +109,6 @@ final class Sandboxes {
             wishes.remove().live().ended(Ending.notStarted(why));
         } else {
             LOG.log(WARNING, why);
-        }
-    }
-
-    private void tendRouter() {
-        try {
-            router.tend();
-            lastTrouble = null;
-        } catch (IOException | RuntimeException e) {
-            if (!Objects.equals(e.getMessage(), lastTrouble)) {
-                LOG.log(WARNING, "the containers' network is in trouble: " + e.getMessage());
-            }
-            lastTrouble = e.getMessage();
         }
     }
 }

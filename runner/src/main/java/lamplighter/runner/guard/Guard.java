@@ -28,6 +28,7 @@ import lamplighter.runner.linux.Secrets;
 import lamplighter.runner.plain.PlainEnclosures;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Pulse;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.sockets.StrandedSockets;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,10 @@ final class Guard {
 
     /** Completes once the apps are gone: with false if a seal was due and could not be written. */
     CompletableFuture<Boolean> finished() {
-        return finished.whenComplete((_, _) -> Optional.ofNullable(stranded).ifPresent(StrandedSockets::close));
+        return finished.whenComplete((_, _) -> {
+            Optional.ofNullable(runs).ifPresent(Runs::guardExits);
+            Optional.ofNullable(stranded).ifPresent(StrandedSockets::close);
+        });
     }
 
     private void obey(ToGuard order) {
@@ -90,6 +94,8 @@ final class Guard {
             case ToGuard.Promote(int run) -> withRuns(all -> all.promote(run));
             case ToGuard.Stop(int run) -> withRuns(all -> all.stop(run));
             case ToGuard.Kill(int run) -> withRuns(all -> all.kill(run));
+            case ToGuard.SetReach(int run, Reach reach) -> withRuns(all -> all.setReach(run, reach));
+            case ToGuard.Cut(int run, boolean atOnce) -> withRuns(all -> all.cut(run, atOnce));
             case ToGuard.AskUnharmed(int run) -> withRuns(all -> all.askUnharmed(run));
             case ToGuard.Moved(BucketMove move) -> moves.accept(move);
             case ToGuard.Ping _ -> agent.send(new ToAgent.Alive(pulse.hasStopped()));
@@ -121,7 +127,7 @@ final class Guard {
         var timer = new KillTimer();
         fence = new Fence(scheduler, enclosures, due -> {
             timer.set(due);
-            report(due);
+            report(due, enclosures.sendFilter());
         });
         Path data = Path.of(requireNonNullElse(runner.data(), "/dev/null"));
         stranded = cgroup != null ? StrandedSockets.watch(cgroup, data, fence::isFrozen, fence::sendsFreely) : null;
@@ -132,8 +138,8 @@ final class Guard {
         });
     }
 
-    private void report(@Nullable LocalTick killAt) {
-        agent.send(killAt == null ? new ToAgent.Frozen() : new ToAgent.Thawed(killAt.nanos()));
+    private void report(@Nullable LocalTick killAt, @Nullable Integer sendFilter) {
+        agent.send(killAt == null ? new ToAgent.Frozen() : new ToAgent.Thawed(killAt.nanos(), sendFilter));
         if (killAt == null && !ending) {
             withRuns(all -> {
                 if (all.count() > 0) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import lamplighter.apps.AppGuard;
 import lamplighter.node.MessagePipe;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -28,6 +29,7 @@ import lamplighter.runner.cgroups.BoxCgroup;
 import lamplighter.runner.linux.Orphans;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Members;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunListener;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,7 @@ public final class GuardLink implements AppGuard {
     private final Scheduler scheduler;
     private final Map<Integer, Entry> runs = new ConcurrentHashMap<>();
     private final Map<Integer, Members> members = new HashMap<>();
+    private final Senders senders = new Senders();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private final CompletableFuture<Boolean> cleanedUp = new CompletableFuture<>();
@@ -90,7 +93,11 @@ public final class GuardLink implements AppGuard {
     private record Entry(RunListener listener, Queue<Runnable> ifUnharmed, List<ToAgent> history) {}
 
     /** The guard and its runs, as an agent passes them to its successor. It is a stored format. */
-    public record Saved(GuardProcess.Saved process, int lastRun, Map<Integer, SavedRun> runs) {}
+    public record Saved(
+            GuardProcess.Saved process,
+            int lastRun,
+            Map<Integer, SavedRun> runs,
+            @Nullable Map<Integer, Sender> senders) {}
 
     /** @param questions how many the guard has yet to answer */
     record SavedRun(List<ToAgent> history, int questions) {}
@@ -142,7 +149,7 @@ public final class GuardLink implements AppGuard {
         runs.forEach((run, entry) -> saved.put(
                 run,
                 new SavedRun(List.copyOf(entry.history()), entry.ifUnharmed().size())));
-        return new Saved(guard().save(descriptors), lastRun, saved);
+        return new Saved(guard().save(descriptors), lastRun, saved, senders.all());
     }
 
     /** It neither reads nor writes the pipe before the scheduler's next task. */
@@ -150,6 +157,7 @@ public final class GuardLink implements AppGuard {
         var inherited = new GuardProcess(saved.process(), descriptors, scheduler);
         guard = inherited;
         lastRun = saved.lastRun();
+        Optional.ofNullable(saved.senders()).ifPresent(all -> all.forEach(senders::add));
         isInherited = true;
         ready.complete(null);
         scheduler.execute(() -> {
@@ -286,7 +294,31 @@ public final class GuardLink implements AppGuard {
 
     /** The listener is never called from within. */
     public void start(Run run, RunListener listener) {
-        begin(run.id(), new ToGuard.Start(run), listener);
+        if (run.reach() != Reach.OPEN && !guard().knowsReach()) {
+            String why = "it must reach nothing outside, and this box's guard is of 0.6.1 or before; restart the box";
+            scheduler.execute(() -> listener.gone(run.id(), Ending.unavailable(why)));
+        } else {
+            begin(run.id(), new ToGuard.Start(run), listener);
+        }
+    }
+
+    /** It takes effect a moment later. A run for which it cannot is ended. */
+    public void setReach(int run, Reach reach) {
+        if (guard().knowsReach()) {
+            guard().send(new ToGuard.SetReach(run, reach));
+        } else if (reach != Reach.OPEN) {
+            kill(run);
+        }
+    }
+
+    /** From within {@link RunListener#stillSending}: says whose run that is. */
+    public void stillSending(int run, Sender sender) {
+        senders.add(run, sender);
+    }
+
+    @Override
+    public CompletableFuture<Void> cut(Predicate<Sender> chosen, boolean atOnce) {
+        return senders.cut(chosen, run -> guard().send(new ToGuard.Cut(run, atOnce)));
     }
 
     /** Fetches what the app will need. The callbacks get its image's digest, and how that failed, if it did. */
@@ -387,6 +419,12 @@ public final class GuardLink implements AppGuard {
                     });
                 case ToAgent.Unharmed(int run) ->
                     find(run).ifPresent(entry -> entry.ifUnharmed().remove().run());
+                case ToAgent.StillSending(int run) ->
+                    find(run).ifPresent(entry -> entry.listener().stillSending(run));
+                case ToAgent.Silent(int run) -> {
+                    senders.silent(run);
+                    renewIfIdle();
+                }
                 case ToAgent.Gone(int run, Ending ending) -> gone(run, ending);
             }
         });
@@ -416,7 +454,12 @@ public final class GuardLink implements AppGuard {
 
     /** Runs are their guard's children, and die with it. So a guard gives way to one of this release only when it has none. */
     private void renewIfIdle() {
-        if (!isInherited || !runs.isEmpty() || successor != null || lost.isDone() || !leaseRuns()) {
+        if (!isInherited
+                || !runs.isEmpty()
+                || !senders.all().isEmpty()
+                || successor != null
+                || lost.isDone()
+                || !leaseRuns()) {
             return;
         }
         GuardProcess last = guard();
@@ -461,6 +504,7 @@ public final class GuardLink implements AppGuard {
         if (!itsRuns.isEmpty()) {
             dead.overdueBy().ifPresent(overrun);
         }
+        int itsLastRun = lastRun;
         if (dead.isOverdue() && silentFor.compareTo(PING_GAP) > 0 && leaseRuns()) {
             // Under a short lease its timer comes before the silence is over. A pause of the machine costs one ping at
             // most.
@@ -477,6 +521,7 @@ public final class GuardLink implements AppGuard {
         // Behind the halt that the loss has queued, or a request would get 502 before it is cut off for the next owner.
         List<Members> itsMembers = List.copyOf(members.values());
         scheduler.execute(() -> dead.kill(itsMembers, () -> {
+            senders.all().keySet().stream().filter(run -> run <= itsLastRun).forEach(senders::silent);
             itsRuns.forEach(run -> gone(run, Ending.interrupted("killed with its guard")));
             noteCleanedUp();
         }));

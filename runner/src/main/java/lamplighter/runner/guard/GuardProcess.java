@@ -20,6 +20,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.cgroups.BoxCgroup;
 import lamplighter.runner.linux.Linux;
 import lamplighter.runner.linux.ProcessStat;
+import lamplighter.runner.linux.SendDeadline;
 import lamplighter.runner.linux.Signal;
 import lamplighter.runner.process.Program;
 import lamplighter.runner.run.Members;
@@ -44,6 +45,7 @@ final class GuardProcess {
     private final int format;
 
     private volatile @Nullable LocalTick killAt;
+    private volatile @Nullable Integer sendFilter;
     private volatile boolean frozen;
     private volatile boolean isUp;
     private volatile boolean hasThawed;
@@ -56,7 +58,8 @@ final class GuardProcess {
             @Nullable BoxCgroup cgroup,
             @Nullable LocalTick killAt,
             boolean frozen,
-            @Nullable Integer format) {}
+            @Nullable Integer format,
+            @Nullable Integer sendFilter) {}
 
     /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. It does nothing until {@link #open}. */
     GuardProcess(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler) throws IOException {
@@ -98,6 +101,7 @@ final class GuardProcess {
         pipe = new MessagePipe<>(input, output);
         format = requireNonNullElse(saved.format(), UNSTATED_FORMAT);
         killAt = saved.killAt();
+        sendFilter = saved.sendFilter();
         frozen = saved.frozen();
         hasThawed = true;
         isUp = true;
@@ -109,7 +113,12 @@ final class GuardProcess {
         if (cgroup != null) {
             descriptors.accept(cgroup.lock());
         }
-        return new Saved(process.pid(), input, output, cgroup, killAt, frozen, format);
+        return new Saved(process.pid(), input, output, cgroup, killAt, frozen, format, sendFilter);
+    }
+
+    /** An older guard would ignore a run's reach. */
+    boolean knowsReach() {
+        return format > UNSTATED_FORMAT;
     }
 
     int format() {
@@ -129,7 +138,8 @@ final class GuardProcess {
     }
 
     private void note(ToAgent message) {
-        if (message instanceof ToAgent.Thawed(long killAtNanos)) {
+        if (message instanceof ToAgent.Thawed(long killAtNanos, Integer filter)) {
+            sendFilter = filter;
             killAt = new LocalTick(killAtNanos);
             hasThawed = true;
             frozen = false;
@@ -189,6 +199,8 @@ final class GuardProcess {
             scheduler.after(DEATH_POLL, () -> kill(runs, done));
             return;
         }
+        // Their sockets could send for the rest of the lease, and the agent's seal will not wait for that.
+        Optional.ofNullable(sendFilter).ifPresent(SendDeadline::shut);
         if (cgroup != null) {
             cgroup.close();
         }

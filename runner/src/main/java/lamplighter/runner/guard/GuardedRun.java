@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -15,12 +16,17 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.StopSignal;
+import lamplighter.runner.run.Connections;
 import lamplighter.runner.run.DiskWork;
 import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
+import lamplighter.runner.run.Members;
+import lamplighter.runner.run.OwnNetwork;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
+import lamplighter.runner.sockets.StrandedSockets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +67,8 @@ final class GuardedRun implements LiveRun {
     private Phase phase = Phase.RUNNING;
     private Ending ending = Ending.other("stopped");
     private @Nullable Enclosure enclosure;
+    private @Nullable OwnNetwork network;
+    private Reach reach;
     private @Nullable Process main;
     private @Nullable Runnable askToStop;
     private @Nullable Termination termination;
@@ -76,6 +84,7 @@ final class GuardedRun implements LiveRun {
 
     GuardedRun(Run run, Enclosures enclosures, Scheduler thread, Consumer<ToAgent> agent) {
         this.run = run;
+        reach = run.reach();
         this.enclosures = enclosures;
         this.thread = thread;
         this.agent = agent;
@@ -113,6 +122,36 @@ final class GuardedRun implements LiveRun {
             throw new IllegalStateException("the run of app " + run.app() + " can take no enclosure");
         }
         enclosure = spare;
+    }
+
+    @Override
+    public void networkIs(OwnNetwork own) {
+        network = own;
+        setReach(reach);
+    }
+
+    void setReach(Reach next) {
+        reach = next;
+        try {
+            if (network != null) {
+                network.setReach(next);
+            }
+        } catch (IOException e) {
+            ended(Ending.interrupted("its link could not be changed: " + e.getMessage()));
+        }
+    }
+
+    /** Once it is gone. Empty if it was no app's run, or if the kernel cannot say which sockets were its own. */
+    Optional<Connections> connections(@Nullable StrandedSockets shared) {
+        if (network != null) {
+            return Optional.of(network.connectionsOf(run.app()));
+        }
+        return shared != null
+                        && run.port() != 0
+                        && enclosure != null
+                        && enclosure.members() instanceof Members.OfCgroup own
+                ? Optional.of(shared.connectionsOf(run, own))
+                : Optional.empty();
     }
 
     @Override

@@ -13,6 +13,7 @@ import lamplighter.runner.commands.Command;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunKind;
 import lamplighter.runner.sockets.StrandedSockets;
@@ -27,6 +28,7 @@ final class Runs {
     private final Supplier<Duration> thawedTime;
     private final Consumer<ToAgent> agent;
     private final RunKind kind;
+    private final EndedRuns ended;
     private final Map<Integer, GuardedRun> runs = new HashMap<>();
     private @Nullable Runnable whenAllGone;
 
@@ -47,6 +49,7 @@ final class Runs {
         this.thread = thread;
         this.thawedTime = thawedTime;
         this.agent = agent;
+        ended = new EndedRuns(thread, agent);
         kind = settings.kind().create(enclosures, thread);
     }
 
@@ -57,10 +60,43 @@ final class Runs {
     /** It need not wait for a lease: without one, it arrives frozen. */
     void start(Run run) {
         GuardedRun live = add(run);
-        if (suits(live)) {
-            attempt(live, kind::start);
-            live.reportIfSpawned();
+        if (!suits(live) || !canHave(live, run.reach())) {
+            return;
         }
+        Runnable begin = () -> {
+            if (!live.isEnding()) {
+                attempt(live, kind::start);
+                live.reportIfSpawned();
+            }
+        };
+        ended.lastOf(run.appId())
+                .ifPresentOrElse(
+                        last -> {
+                            live.heldBack(true);
+                            ended.cut(last, false, () -> {
+                                live.heldBack(false);
+                                begin.run();
+                            });
+                        },
+                        begin);
+    }
+
+    void setReach(int run, Reach reach) {
+        find(run).filter(live -> canHave(live, reach)).ifPresent(live -> live.setReach(reach));
+    }
+
+    /** If not, it ends the run. */
+    private boolean canHave(LiveRun live, Reach reach) {
+        boolean can = reach == Reach.OPEN || kind.givesOwnNetworks();
+        if (!can) {
+            live.ended(Ending.unavailable("it must reach nothing outside, and this box has no --app-runtime"));
+        }
+        return can;
+    }
+
+    /** For a run that is gone, and still sending. */
+    void cut(int run, boolean atOnce) {
+        ended.cut(run, atOnce, () -> {});
     }
 
     void prepare(Run run, boolean imageOnly) {
@@ -138,6 +174,11 @@ final class Runs {
         closeIfAllGone();
     }
 
+    /** After {@link #killAll} is done, on any thread. */
+    void guardExits() {
+        kind.guardExits();
+    }
+
     private Optional<GuardedRun> find(int run) {
         return Optional.ofNullable(runs.get(run));
     }
@@ -145,6 +186,7 @@ final class Runs {
     private GuardedRun add(Run run) {
         var live = new GuardedRun(run, enclosures, thread, this::report);
         runs.put(run.id(), live);
+        live.whenGone(() -> live.connections(sockets).ifPresent(left -> ended.add(run, left, stopTimeoutOf(run))));
         return live;
     }
 

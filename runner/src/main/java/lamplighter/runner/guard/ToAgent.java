@@ -15,8 +15,12 @@ public sealed interface ToAgent {
      */
     record Alive(@Nullable Boolean isStuck) implements ToAgent {}
 
-    /** Apps may run. Unless it is put off, the kernel kills the guard at this reading of CLOCK_BOOTTIME. */
-    record Thawed(long killAtNanos) implements ToAgent {}
+    /**
+     * Apps may run. Unless it is put off, the kernel kills the guard at this reading of CLOCK_BOOTTIME.
+     *
+     * @param sendFilter the id of the filter that lets their sockets send until then
+     */
+    record Thawed(long killAtNanos, @Nullable Integer sendFilter) implements ToAgent {}
 
     /** Apps are frozen, and no timer is set. A guard begins so. */
     record Frozen() implements ToAgent {}
@@ -32,6 +36,12 @@ public sealed interface ToAgent {
 
     /** Answers {@link ToGuard.AskUnharmed}. */
     record Unharmed(int run) implements ToAgent {}
+
+    /** Comes just before {@link Gone}: its sockets have yet to deliver what it wrote. */
+    record StillSending(int run) implements ToAgent {}
+
+    /** Follows {@link StillSending}: all has been delivered, or dropped. */
+    record Silent(int run) implements ToAgent {}
 
     /** No process of the run is left. */
     record Gone(int run, Ending ending) implements ToAgent {}

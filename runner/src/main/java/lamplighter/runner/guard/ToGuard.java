@@ -3,6 +3,7 @@ package lamplighter.runner.guard;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ public sealed interface ToGuard {
     record Stop(int run) implements ToGuard {}
 
     record Kill(int run) implements ToGuard {}
+
+    record SetReach(int run, Reach reach) implements ToGuard {}
+
+    /** For a run that is {@link ToAgent.StillSending}: a successor waits. Unless it is at once, its data gets one stop timeout from its end. */
+    record Cut(int run, boolean atOnce) implements ToGuard {}
 
     /** Answered by {@link ToAgent.Unharmed}, or else by the run's end. */
     record AskUnharmed(int run) implements ToGuard {}

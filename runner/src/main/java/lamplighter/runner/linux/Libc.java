@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 
@@ -22,12 +23,25 @@ public final class Libc {
     private final MemorySegment function;
 
     public Libc(String name) {
-        function = Linker.nativeLinker().defaultLookup().findOrThrow(name);
+        this(Linker.nativeLinker().defaultLookup(), name);
+    }
+
+    /** One of another library. */
+    Libc(SymbolLookup library, String name) {
+        function = library.findOrThrow(name);
     }
 
     /** For a function that returns an {@code int}, or a size that fits one. */
     public int call(long... arguments) {
         return (int) callForPointer(arguments);
+    }
+
+    /** For a function that returns a string, and keeps it. */
+    @SuppressWarnings("restricted")
+    String callForText(long... arguments) {
+        return MemorySegment.ofAddress(callForPointer(arguments))
+                .reinterpret(Integer.MAX_VALUE)
+                .getString(0);
     }
 
     long callForPointer(long... arguments) {

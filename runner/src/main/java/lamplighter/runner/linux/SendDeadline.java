@@ -47,9 +47,11 @@ public final class SendDeadline implements AutoCloseable {
     private static final Duration CLOCK_OFFSET = clockOffset();
 
     private final int map;
+    private final int id;
     private boolean isClosed;
 
-    private SendDeadline(int map) {
+    private SendDeadline(int map, int id) {
+        this.id = id;
         this.map = map;
     }
 
@@ -75,7 +77,7 @@ public final class SendDeadline implements AutoCloseable {
                 Linux.close(map);
                 return Optional.empty();
             }
-            return Optional.of(new SendDeadline(map));
+            return Optional.of(new SendDeadline(map, idOf(map, arena)));
         }
     }
 
@@ -90,12 +92,33 @@ public final class SendDeadline implements AutoCloseable {
         }
         int map = bpf(MAP_GET_FD_BY_ID, stamp >>> 32);
         try (var arena = Arena.ofConfined()) {
-            var deadline = arena.allocate(JAVA_LONG);
-            bpf(MAP_LOOKUP_ELEM, map, arena.allocate(JAVA_INT).address(), deadline.address());
-            return deadline.get(JAVA_LONG, 0) != Long.MAX_VALUE;
+            return deadlineIn(map, arena) != Long.MAX_VALUE;
         } finally {
             Linux.close(map);
         }
+    }
+
+    /** By which another process can {@link #shut} it. */
+    public int id() {
+        return id;
+    }
+
+    /** For the filter of a guard that has died: no more data passes, unless it had been lifted. */
+    public static void shut(int id) {
+        int map = bpf(MAP_GET_FD_BY_ID, id); // It is gone if its last socket is.
+        try (var arena = Arena.ofConfined()) {
+            if (map >= 0 && deadlineIn(map, arena) != Long.MAX_VALUE) {
+                store(map, 0);
+            }
+        } finally {
+            Linux.close(map);
+        }
+    }
+
+    private static long deadlineIn(int map, Arena arena) {
+        var deadline = arena.allocate(JAVA_LONG);
+        bpf(MAP_LOOKUP_ELEM, map, arena.allocate(JAVA_INT).address(), deadline.address());
+        return deadline.get(JAVA_LONG, 0);
     }
 
     private static int idOf(int map, Arena arena) {
@@ -143,9 +166,12 @@ public final class SendDeadline implements AutoCloseable {
     }
 
     private synchronized void store(long nanos) {
-        if (isClosed) {
-            return;
+        if (!isClosed) {
+            store(map, nanos);
         }
+    }
+
+    private static void store(int map, long nanos) {
         try (var arena = Arena.ofConfined()) {
             long value = arena.allocateFrom(JAVA_LONG, nanos).address();
             if (bpf(MAP_UPDATE_ELEM, map, arena.allocate(JAVA_INT).address(), value) != 0) {

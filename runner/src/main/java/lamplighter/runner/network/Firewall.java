@@ -3,22 +3,30 @@ package lamplighter.runner.network;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
-import java.util.Set;
 
 /**
- * What the {@link Router} lets through. A container reaches DNS and the outside. It does not reach the machine's own
- * addresses, private or link-local ones, the clouds' metadata services or what is denied, unless that is allowed. It never reaches
- * another container or the machine's loopback.
+ * What passes the {@link Uplink}, under the machine's address. A container reaches the outside, by TCP and UDP. It does not reach the
+ * machine's own addresses, private or link-local ones, the clouds' metadata services or what is denied, unless that is allowed. It never reaches
+ * another container or the machine's loopback, and nothing can open a connection to it.
+ *
+ * <p>Each flow takes a port of the machine and an entry in its table of connections, which the agent needs too. So flows have bounds, for TCP
+ * and UDP apart: UDP has no close, and its finished exchanges would take TCP's room.
  */
 public record Firewall(List<Destination> allowed, List<Destination> denied) {
-    /**
-     * For each container, since every one costs the uplink a socket. More are refused. UDP has no close, so its finished
-     * exchanges count for a while yet. They are counted apart, or they would take TCP's room.
-     */
-    private static final int MOST_CONNECTIONS = 4096;
+    /** For each container. More are refused. */
+    private static final int MOST_FLOWS = 4096;
 
-    /** For each container, since every one costs the guard some work. More are dropped, and the resolver asks again. */
-    private static final String MOST_LOOKUPS = "500/second burst 5000 packets";
+    /** A container may have so many whatever its neighbours do. */
+    private static final int ASSURED_FLOWS = 256;
+
+    /** Beyond those, for all the box's containers together. */
+    private static final int SHARED_FLOWS = 16_384;
+
+    /** For each container, since closed flows keep their entries for three seconds. More are dropped, and TCP tries again. */
+    private static final String MOST_NEW_FLOWS = "2000/second burst 8192 packets";
+
+    /** The last two are multicast and reserved, and hold every box's {@link Subnet}. */
+    private static final String NEVER = "0.0.0.0/8, 127.0.0.0/8, 224.0.0.0/4, 240.0.0.0/4";
 
     /** The single address is Azure's agent endpoint. Alibaba's metadata service is at a private one. */
     private static final String NOT_OUTSIDE = "169.254.0.0/16, 168.63.129.16";
@@ -27,56 +35,75 @@ public record Firewall(List<Destination> allowed, List<Destination> denied) {
     private static final String PRIVATE =
             "10.0.0.0/8, 172.16.0.0/12, 192.168.0.0/16, 100.64.0.0/10, 192.0.0.0/24, 198.18.0.0/15";
 
-    String rules() {
+    static final String REFUSE = """
+            chain refuse {
+              meta l4proto tcp reject with tcp reset
+              reject with icmp admin-prohibited
+            }
+            """;
+
+    /** They judge before the machine's other rules change a destination, as Docker's do for a published port. Nobody gets a port below 1024, which NFS would trust. */
+    String rules(Subnet subnet) {
         return """
-                table inet containers {
-                  set machine { type ipv4_addr; flags interval; auto-merge; }
-                  set connections { type ipv4_addr . inet_proto; flags dynamic; size 65535; }
-                  set lookups { type ipv4_addr; flags dynamic; size 65535; }
-                  chain refuse {
-                    meta l4proto tcp reject with tcp reset
-                    reject with icmpx admin-prohibited
+                table ip %1$s {
+                  flags owner
+                  set rates { type ipv4_addr; flags dynamic, timeout; timeout 1m; size 65535; }
+                  set flows { type ipv4_addr . inet_proto; flags dynamic; size 65535; }
+                  set assured { type ipv4_addr . inet_proto; flags dynamic; size 65535; }
+                  set shared { type inet_proto; flags dynamic; size 2; }
+                  ct timeout closed { protocol tcp; l3proto ip; policy = { time_wait: 3, close: 3 }; }
+                  ct timeout unanswered { protocol udp; l3proto ip; policy = { unreplied: 10 }; }
+                  %2$s
+                  chain admit {
+                    add @rates { ip saddr limit rate over %3$s } drop
+                    add @flows { ip saddr . meta l4proto ct count over %4$d } goto refuse
+                    add @assured { ip saddr . meta l4proto ct count over %5$d } \\
+                      add @shared { meta l4proto ct count over %6$d } goto refuse
+                    meta l4proto tcp ct timeout set "closed"
+                    meta l4proto udp ct timeout set "unanswered"
+                    accept
                   }
-                  chain input {
-                    type filter hook input priority filter; policy drop;
-                    iifname "%1$s" drop
-                    fib saddr . iif oif missing drop
-                    ip daddr %3$s add @lookups { ip saddr limit rate over %8$s } drop
-                    ip daddr %3$s meta l4proto { tcp, udp } th dport 53 accept
-                    goto refuse
+                  chain judge {
+                    ct state invalid,untracked drop
+                    ct status confirmed accept
+                    meta l4proto != { tcp, udp } goto refuse
+                    ip daddr { %7$s } goto refuse
+                    %8$s
+                    fib daddr type { local, broadcast, anycast } goto refuse
+                    ip daddr { %9$s } goto refuse
+                    %10$s
+                    goto admit
                   }
+                  chain prerouting { type filter hook prerouting priority mangle; iifname "%1$s" goto judge; }
                   chain forward {
-                    type filter hook forward priority filter; policy drop;
-                    fib saddr . iif oif missing drop
-                    ct state established,related accept
-                    ct state invalid drop
-                    iifname "%1$s" drop
-                    oifname != "%1$s" goto refuse
-                    add @connections { ip saddr . meta l4proto ct count over %2$d } goto refuse
-                    ip daddr { 0.0.0.0/8, 127.0.0.0/8, 224.0.0.0/3, %4$s } goto refuse
-                    %5$s
-                    ip daddr @machine goto refuse
-                    ip daddr { %6$s } goto refuse
-                    %7$s
-                    meta nfproto ipv4 accept
+                    type filter hook forward priority filter
+                    oifname "%1$s" ct state != { established, related } drop
+                    iifname "%1$s" tcp flags syn tcp option maxseg size set rt mtu
                   }
-                  chain leave { type nat hook postrouting priority srcnat; oifname "%1$s" masquerade; }
+                  chain output {
+                    type filter hook output priority filter
+                    oifname "%1$s" ct state new goto refuse
+                  }
+                  chain leave {
+                    type nat hook postrouting priority srcnat - 1
+                    iifname "%1$s" meta l4proto { tcp, udp } masquerade to :1024-65535
+                  }
+                  chain arrive {
+                    type nat hook input priority 99
+                    iifname "%1$s" meta l4proto { tcp, udp } snat to ip daddr : 1024-65535
+                  }
                 }
                 """.formatted(
-                        Uplink.DEVICE,
-                        MOST_CONNECTIONS,
-                        NameRelay.ADDRESS,
-                        Router.OWN_ADDRESSES,
-                        each(allowed, "accept"),
+                        subnet.name(),
+                        REFUSE,
+                        MOST_NEW_FLOWS,
+                        MOST_FLOWS,
+                        ASSURED_FLOWS,
+                        SHARED_FLOWS,
+                        NEVER,
+                        each(allowed, "goto admit"),
                         NOT_OUTSIDE + ", " + PRIVATE,
-                        each(denied, "goto refuse"),
-                        MOST_LOOKUPS);
-    }
-
-    /** One transaction, so no packet meets an empty set. */
-    static String machineIsAt(Set<String> addresses) {
-        return "flush set inet containers machine\nadd element inet containers machine { %s127.0.0.0/8 }\n"
-                .formatted(addresses.stream().map(prefix -> prefix + ", ").collect(joining()));
+                        each(denied, "goto refuse"));
     }
 
     private static String each(List<Destination> destinations, String verdict) {

@@ -17,14 +17,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import lamplighter.node.NetworkNamespace;
+import lamplighter.node.SystemCall;
 
 /**
- * The containers' name server. It listens in the router, and passes each query unread to the machine's {@link NameServers}. The
- * uplink could, but only to the first of them that has an IPv4 address.
+ * The containers' name server. It listens in the router, and passes each query unread to the machine's {@link NameServers}.
+ * Those may be on the machine's loopback, or have no IPv4 address.
  */
 final class NameRelay {
     static final String ADDRESS = "169.254.64.53";
-    static final String SET_UP = "link set lo up\naddress add " + ADDRESS + "/32 dev lo\n";
 
     /** Of a query, and of an answer by UDP. */
     private static final int MOST_BYTES = 4096;
@@ -39,13 +39,14 @@ final class NameRelay {
     private final DatagramSocket datagrams;
     private final ServerSocket listener;
 
-    /** After {@link #SET_UP}. It serves until this process exits. */
-    NameRelay(NetworkNamespace router) throws IOException {
+    /** Once the router has its address. It serves until this process exits. */
+    NameRelay(SystemCall.Descriptor router) throws IOException {
         var address = new InetSocketAddress(InetAddress.ofLiteral(ADDRESS), NameServers.PORT);
-        datagrams =
-                router.inside(() -> DatagramChannel.open(INET)).bind(address).socket();
+        datagrams = NetworkNamespace.inside(router, () -> DatagramChannel.open(INET))
+                .bind(address)
+                .socket();
         datagrams.setReceiveBufferSize(QUEUE_BYTES);
-        listener = router.inside(() -> ServerSocketChannel.open(INET))
+        listener = NetworkNamespace.inside(router, () -> ServerSocketChannel.open(INET))
                 .bind(address)
                 .socket();
         repeat(this::takeDatagram);

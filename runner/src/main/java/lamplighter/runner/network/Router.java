@@ -1,165 +1,241 @@
 package lamplighter.runner.network;
 
+import static java.lang.System.Logger.Level.WARNING;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.SystemCall;
-import lamplighter.runner.process.Program;
-import lamplighter.runner.run.Enclosures;
-import lamplighter.runner.tools.IdRange;
-import lamplighter.runner.tools.Tool;
-import lamplighter.runner.tools.UserNamespace;
+import lamplighter.runner.linux.Nftables;
+import lamplighter.runner.run.Reach;
+import lamplighter.runner.sockets.Redials;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A network namespace with one link to each container of the box, the {@link Firewall}, the {@link NameRelay} and the {@link Uplink}. No link
- * joins it to the machine's network, so nothing can open a connection through it to a container. Any thread may call, and
- * may be kept waiting.
+ * A network namespace with a {@link RunLink} to each container of the box, the {@link NameRelay}, and the {@link Uplink} to the machine. The kernel
+ * routes every packet, so an app and its peer see each other's resets and keepalives. Only the guard holds the namespace, so
+ * every link goes when the guard does. Any thread may call.
  */
 public final class Router {
     public static final String NAME_SERVER = NameRelay.ADDRESS;
 
-    /** Link-local, so that they hide no address of an outside service. The first 256 are the uplink's. */
-    static final String OWN_ADDRESSES = "169.254.64.0/18";
+    private static final System.Logger LOG = System.getLogger(Router.class.getName());
 
-    private static final int FIRST_LINK = 257;
-    private static final int LAST_LINK = (1 << 14) - 2;
-    private static final String GATEWAY = address(FIRST_LINK - 1);
-    private static final String ROUTER_MAC = "02:00:00:00:00:01";
-    private static final String CONTAINER_MAC = "02:00:00:00:00:02";
-    private static final Duration TOOL_TIME = Duration.ofSeconds(60);
+    /** For each container, since every one costs the guard some work. More are dropped, and the resolver asks again. */
+    private static final String MOST_LOOKUPS = "500/second burst 5000 packets";
 
-    /** In one process, since each fork of the guard costs more than ip does. */
-    private static final String BOTH_ENDS = "ip -batch - && echo \"$1\" | nsenter --net=\"$0\" ip -batch -";
-
-    /** An address in the kernel's routing tables, and its routes. A local route may cover a whole prefix, which no interface shows. */
-    private static final Pattern LOCAL_ROUTES = Pattern.compile("\\|-- ([0-9.]+)\n((?: +/.*\n)+)");
-
-    private static final Pattern LOCAL_PREFIX = Pattern.compile("(/[0-9]+) host LOCAL");
-
-    private final Tool tool;
-    private final String network;
-    private final Uplink uplink;
-    private final BitSet links = new BitSet();
-    private int lastLink = LAST_LINK;
-    private Set<String> machine = Set.of();
-
-    /** Its namespaces and ids are this process's until it exits. */
-    public Router(Firewall firewall, Enclosures enclosures) throws IOException {
-        tool = new Tool(enclosures.inBackground());
-        Process founder = UserNamespace.builder(List.of("--net"), List.of("true"))
-                .redirectError(Program.log())
-                .start();
-        try {
-            UserNamespace.enter(founder, IdRange.take());
-            network = keep(founder, "net");
-            uplink = new Uplink(enclosures, keep(founder, "user"), network);
-            var namespace = NetworkNamespace.of(founder.pid());
-            set(namespace, "ip_forward", "1");
-            run(network, firewall.rules(), "nft", "-f", "-");
-            run(network, Uplink.SET_UP + NameRelay.SET_UP, "ip", "-batch", "-");
-            var _ = new NameRelay(namespace);
-        } finally {
-            founder.destroyForcibly();
-        }
-    }
-
-    private static String keep(Process founder, String namespace) throws IOException {
-        return pathOf(SystemCall.open("/proc/" + founder.pid() + "/ns/" + namespace));
-    }
-
-    private static String pathOf(SystemCall.Descriptor file) {
-        return "/proc/" + ProcessHandle.current().pid() + "/fd/" + file.number();
-    }
-
-    /** Follows the machine's addresses, and starts the uplink if it has ended. */
-    public synchronized void tend() throws IOException {
-        Set<String> now = LOCAL_ROUTES
-                .matcher(Files.readString(Path.of("/proc/self/net/fib_trie")))
-                .results()
-                .flatMap(leaf ->
-                        LOCAL_PREFIX.matcher(leaf.group(2)).results().map(route -> leaf.group(1) + route.group(1)))
-                .collect(toSet());
-        if (!now.equals(machine)) {
-            run(network, Firewall.machineIsAt(now), "nft", "-f", "-");
-            machine = now;
-        }
-        uplink.keepUp();
-    }
-
-    /**
-     * Links a container's namespace to the router. The link goes when the namespace does.
-     *
-     * @return gives its address back, and does not block
-     */
-    public Runnable connect(NetworkNamespace container) throws IOException {
-        tend();
-        int link = takeLink();
-        Runnable release = () -> {
-            synchronized (links) {
-                links.clear(link);
+    private static final String RULES =
+            """
+            table ip router {
+              flags owner
+              set lookups { type ipv4_addr; flags dynamic, timeout; timeout 1m; size 65535; }
+              %2$s
+              chain prerouting {
+                type filter hook prerouting priority filter; policy drop;
+                iifname "%1$s" accept
+                fib saddr . iif oif missing drop
+                iifgroup %3$d accept
+                iifgroup %4$d goto refuse
+              }
+              chain input {
+                type filter hook input priority filter; policy drop;
+                iifname "%1$s" drop
+                add @lookups { ip saddr limit rate over %5$s } drop
+                meta l4proto { tcp, udp } th dport 53 accept
+                goto refuse
+              }
+              chain forward {
+                type filter hook forward priority filter; policy drop;
+                iifname "%1$s" oifname "%1$s" drop
+                iifname "%1$s" accept
+                oifname "%1$s" accept
+                goto refuse
+              }
             }
-        };
-        // Not by its process's id, which could pass to one in the machine's own namespace.
-        try (var namespace = container.inside(() -> SystemCall.open("/proc/thread-self/ns/net"))) {
-            String pair = "link add c%d address %s type veth peer name eth0 address %s netns %s%n"
-                    .formatted(link, ROUTER_MAC, CONTAINER_MAC, pathOf(namespace));
-            String outer = pair + end("c" + link, GATEWAY, address(link), CONTAINER_MAC);
-            String inner = end("eth0", address(link), GATEWAY, ROUTER_MAC) + "link set lo up\nroute add default via "
-                    + GATEWAY;
-            run(network, outer, "sh", "-c", BOTH_ENDS, pathOf(namespace), inner);
-            set(container, "ip_unprivileged_port_start", "0");
-            return release;
-        } catch (IOException e) {
-            release.run();
-            throw e;
-        }
+            """.formatted(Uplink.DEVICE, Firewall.REFUSE, RunLink.OPEN, RunLink.SHUT, MOST_LOOKUPS);
+
+    /** An ended run's link stays for at least so long, for the last steps of its connections' closes. */
+    private static final int SWEEP_GAP_SECONDS = 2;
+
+    private static final int REPAIR_GAP_SECONDS = 10;
+
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("router").factory());
+    private final SystemCall.Descriptor namespace = NetworkNamespace.create();
+    private final Links links = NetworkNamespace.inside(namespace, Links::new);
+    private final Redials redials;
+    private final Uplink uplink;
+
+    /** Until their flows are freed, so that no container inherits another's. */
+    private final Set<InetAddress> addressesInUse = ConcurrentHashMap.newKeySet();
+
+    private final Set<RunLink> all = ConcurrentHashMap.newKeySet();
+    private final Set<RunLink> retired = ConcurrentHashMap.newKeySet();
+    private final Set<RunLink> due = ConcurrentHashMap.newKeySet();
+    private int lastOffset;
+    private @Nullable String lastTrouble;
+
+    private interface Chore {
+        void run() throws IOException;
     }
 
-    /** The neighbour is permanent, because by default a whole machine may learn only 1,024. */
-    private static String end(String device, String own, String peer, String peerMac) {
-        return """
-                link set %1$s mtu %2$d addrgenmode none
-                link set %1$s up
-                address add %3$s peer %4$s dev %1$s
-                neighbour add %4$s lladdr %5$s dev %1$s
-                """.formatted(device, Uplink.MTU, own, peer, peerMac);
+    /** @param redialsFolder this box's alone */
+    public Router(Firewall firewall, Path redialsFolder) throws IOException {
+        redials = new Redials(redialsFolder);
+        Leftovers.clear(redials);
+        NetworkNamespace.inside(namespace, () -> {
+            disableIpv6("default");
+            Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
+            return new Nftables().run(RULES); // The session lasts as long as the guard.
+        });
+        links.setUp(Links.LOOPBACK);
+        links.addAddress(Links.LOOPBACK, NameRelay.ADDRESS);
+        var _ = new NameRelay(namespace);
+        uplink = new Uplink(firewall, namespace, links);
+        repeat(this::sweep, SWEEP_GAP_SECONDS);
+        repeat(uplink::keepUp, REPAIR_GAP_SECONDS);
+        // It may fail where it is not needed: iptables refuses a table that was written with nft.
+        Chore accept = () -> Forwarding.accept(uplink.subnet());
+        attempt(accept);
+        repeat(accept, REPAIR_GAP_SECONDS);
     }
 
-    /** In turn, since the kernel takes a while to remove a link and to forget its connections. */
-    private int takeLink() {
-        synchronized (links) {
-            do { // There are more links than ranges of ids.
-                lastLink = lastLink == LAST_LINK ? FIRST_LINK : lastLink + 1;
-            } while (links.get(lastLink));
-            links.set(lastLink);
-            return lastLink;
-        }
+    private void repeat(Chore chore, int seconds) {
+        var _ = thread.scheduleWithFixedDelay(() -> attempt(chore), seconds, seconds, SECONDS);
     }
 
-    private static String address(int link) {
-        return "169.254." + (64 + link / 256) + "." + link % 256;
-    }
-
-    private static void set(NetworkNamespace namespace, String setting, String value) throws IOException {
-        namespace.inside(() -> Files.writeString(Path.of("/proc/sys/net/ipv4", setting), value));
-    }
-
-    private void run(String namespace, String input, String... command) throws IOException {
-        var line = new ArrayList<>(List.of("nsenter", "--net=" + namespace));
-        line.addAll(List.of(command));
+    private void attempt(Chore chore) {
         try {
-            tool.run(line, input, TOOL_TIME, Tool.Watch.NONE);
+            chore.run();
+        } catch (IOException | RuntimeException e) {
+            if (!Objects.equals(e.getMessage(), lastTrouble)) {
+                LOG.log(WARNING, "the containers' network is in trouble: " + e.getMessage());
+            }
+            lastTrouble = e.getMessage();
+        }
+    }
+
+    /** On that link, in the caller's namespace. A kernel may have no IPv6. */
+    static void disableIpv6(String link) throws IOException {
+        Path setting = Path.of("/proc/sys/net/ipv6/conf", link, "disable_ipv6");
+        if (Files.exists(setting)) {
+            Files.writeString(setting, "1");
+        }
+    }
+
+    /** Links a container's namespace to the router. The link is open, so that a wake need not wait for the kernel. */
+    public RunLink connect(NetworkNamespace container) throws IOException {
+        // Not by its process's id, which could pass to one in the machine's own namespace.
+        SystemCall.Descriptor inside = container.inside(() -> {
+            disableIpv6("default");
+            Files.writeString(Path.of("/proc/sys/net/ipv4/ip_unprivileged_port_start"), "0");
+            return SystemCall.open("/proc/thread-self/ns/net");
+        });
+        InetAddress address = takeAddress();
+        String name = address.getHostAddress();
+        try (var own = NetworkNamespace.inside(inside, Links::new)) {
+            links.addPair(name, "eth0", inside);
+            int outer = links.indexOf(name);
+            links.route(name, 32, outer, Links.MAC);
+            int inner = own.indexOf("eth0");
+            own.setUp(Links.LOOPBACK);
+            own.addAddress(inner, name);
+            own.route("0.0.0.0", 0, inner, Links.MAC);
+            var link = new RunLink(this, links, outer, address, inside);
+            link.setReach(Reach.OPEN);
+            all.add(link);
+            return link;
         } catch (IOException e) {
-            throw new IOException("the containers' network cannot be set up: " + e.getMessage(), e);
+            inside.close(); // Any link goes with the namespace.
+            addressesInUse.remove(address);
+            throw new IOException("the container's network cannot be set up: " + e.getMessage(), e);
+        }
+    }
+
+    /** In turn, and there are more than ranges of ids. */
+    private synchronized InetAddress takeAddress() {
+        InetAddress address;
+        do {
+            lastOffset = lastOffset % (Subnet.SIZE - 2) + 1;
+            address = uplink.subnet().address(lastOffset);
+        } while (!addressesInUse.add(address));
+        return address;
+    }
+
+    /** Its run is gone, and has nothing more to send. */
+    void retire(RunLink link) {
+        retired.add(link);
+    }
+
+    /** Its peers are to be told, and the flows that name them will soon expire. */
+    void removeNow(RunLink link) {
+        due.add(link);
+        thread.execute(() -> attempt(this::removeDue));
+    }
+
+    private void sweep() throws IOException {
+        removeDue();
+        List<RunLink> next = List.copyOf(retired);
+        next.forEach(retired::remove);
+        due.addAll(next);
+    }
+
+    private void removeDue() throws IOException {
+        List<RunLink> ended = List.copyOf(due);
+        if (ended.isEmpty()) {
+            return;
+        }
+        for (RunLink link : ended) {
+            link.setGroup(RunLink.CUT);
+        }
+        try (var remover = NetworkNamespace.inside(namespace, Links::new)) { // It waits long, and others need not.
+            remover.removeGroup(RunLink.CUT);
+        }
+        Set<InetAddress> addresses = ended.stream().map(RunLink::address).collect(toSet());
+        Flows.end(
+                Flows.from(addresses::contains),
+                ended.stream().flatMap(link -> link.reset().stream()).collect(toSet()),
+                redials);
+        for (RunLink link : ended) {
+            due.remove(link);
+            all.remove(link);
+            addressesInUse.remove(link.address());
+            link.close();
+        }
+    }
+
+    /** Once every run is gone, and before a seal. */
+    public void cutAll() {
+        all.forEach(RunLink::cutIfSending);
+    }
+
+    /** After {@link #cutAll}: takes the box out of the machine's network. It blocks. */
+    public void close() {
+        thread.shutdown();
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(thread, Duration.ofSeconds(REPAIR_GAP_SECONDS));
+        attempt(() -> {
+            uplink.close();
+            Leftovers.clear(redials);
+        });
+        redials.close();
+    }
+
+    /** For a box whose guard has died. It blocks. */
+    public static void clearLeftovers(Path redialsFolder) throws IOException {
+        try (var redials = new Redials(redialsFolder)) {
+            Leftovers.clear(redials);
         }
     }
 }

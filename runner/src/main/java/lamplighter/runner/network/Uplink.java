@@ -1,77 +1,85 @@
 package lamplighter.runner.network;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.util.List;
-import lamplighter.runner.run.Enclosure;
-import lamplighter.runner.run.Enclosures;
-import lamplighter.runner.tools.Discard;
-import lamplighter.runner.tools.UserNamespace;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import lamplighter.node.SystemCall;
+import lamplighter.runner.linux.Netlink;
+import lamplighter.runner.linux.Nftables;
 
 /**
- * The router's way out: slirp4netns, which turns its packets into ordinary connections of the machine. So the machine
- * needs no bridge, route, forwarding or firewall rule. It reads strangers' packets, so it runs without privileges; and it
- * holds their bytes, so it is frozen and killed with the apps.
+ * The one link between the machine and a box's {@link Router}, with the {@link Firewall} at the machine's end. The guard owns those
+ * rules, so a flush leaves them alone, and they go when the guard dies. Nothing passes without them: the router addresses its frames
+ * to nobody, and only a rule makes them the machine's. One thread at a time.
  */
 final class Uplink {
     static final String DEVICE = "uplink";
-    static final int MTU = 65_520;
 
-    /** The device outlives the program, so a new one finds the routes in place. */
-    static final String SET_UP = """
-            tuntap add %1$s mode tap
-            link set %1$s mtu %2$d addrgenmode none up
-            address add 169.254.64.100/24 dev %1$s
-            route add default via 169.254.64.2
-            """.formatted(DEVICE, MTU);
+    private static final String NOBODY = "02:00:00:00:00:02";
 
-    /** Some machines keep their tun device for root, so it gets one in a mount namespace of its own. */
-    private static final String START = """
-            mount -t tmpfs tun /dev/net && mknod -m 666 /dev/net/tun c 10 200 && ulimit -n "$(ulimit -Hn)" &&
-            exec nsenter --user="$0" slirp4netns --enable-sandbox --enable-seccomp --disable-host-loopback --disable-dns \\
-              --cidr 169.254.64.0/24 --mtu %d --ready-fd 3 --netns-type path /proc/self/fd/4 %s 4<"$1" 3>&1 >/dev/null
-            """.formatted(MTU, DEVICE);
+    private final Nftables nftables = new Nftables();
+    private final Links machine = new Links();
+    private final Subnet subnet = takeSubnet();
+    private final SystemCall.Descriptor namespace;
+    private final Links router;
 
-    private final Enclosures enclosures;
-    private final List<String> command;
-    private @Nullable Running running;
-
-    private record Running(Enclosure enclosure, Process process) {}
-
-    /** The paths name the router's namespaces. */
-    Uplink(Enclosures enclosures, String users, String network) {
-        command = List.of("unshare", "--mount", "--propagation=slave", "sh", "-c", START, users, network);
-        this.enclosures = enclosures;
+    Uplink(Firewall firewall, SystemCall.Descriptor namespace, Links router) throws IOException {
+        this.namespace = namespace;
+        this.router = router;
+        nftables.run(firewall.rules(subnet));
+        keepUp();
     }
 
-    /** Starts it unless it runs. Waits while the apps are frozen. */
-    void keepUp() throws IOException {
-        if (running != null && running.process().isAlive()) {
-            return;
-        }
-        if (running != null) {
-            Discard.enclosure(running.enclosure(), () -> {});
-            running = null;
-        }
-        Enclosure enclosure = enclosures.open("uplink");
-        try {
-            Process process = enclosure.spawn(UserNamespace.withoutSecrets(command));
-            if (process.getInputStream().read() < 0) {
-                enclosure.kill();
-                throw new IOException("slirp4netns did not start: "
-                        + new String(process.getErrorStream().readAllBytes(), UTF_8)
-                                .strip()
-                                .replace('\n', ' '));
+    private Subnet takeSubnet() throws IOException {
+        Set<Subnet> taken = Leftovers.taken(nftables);
+        int start = ThreadLocalRandom.current().nextInt(Subnet.COUNT);
+        for (int i = 0; i < Subnet.COUNT; i++) {
+            var next = new Subnet((start + i) % Subnet.COUNT);
+            if (!taken.contains(next) && Leftovers.take(next, nftables)) {
+                return next;
             }
-            // It ignores SIGPIPE, and what it says from now on is chosen by the containers' packets.
-            process.getErrorStream().close();
-            enclosure.promote();
-            running = new Running(enclosure, process);
+        }
+        throw new IOException("the machine has addresses for " + Subnet.COUNT + " boxes, and all are in use");
+    }
+
+    Subnet subnet() {
+        return subnet;
+    }
+
+    /** Puts back whatever an operator or a reload of the machine's settings has removed. */
+    void keepUp() throws IOException {
+        int index;
+        try {
+            index = machine.indexOf(subnet.name());
+        } catch (Netlink.Refusal _) {
+            index = addLink();
+        }
+        machine.route(subnet.start(), Subnet.BITS, index, Links.MAC);
+        router.route("0.0.0.0", 0, router.indexOf(DEVICE), NOBODY);
+        Forwarding.turnOn(nftables);
+    }
+
+    private int addLink() throws IOException {
+        machine.addPair(subnet.name(), DEVICE, namespace);
+        try {
+            Router.disableIpv6(subnet.name());
+            // Some kernels keep the chain of a link that is gone.
+            nftables.run("add chain netdev %1$s admit\ndelete chain netdev %1$s admit".formatted(subnet.name()));
+            // This table is older than the firewall's, and so is the first that the kernel removes.
+            nftables.run("""
+                    add chain netdev %1$s admit { type filter hook ingress device "%1$s" priority filter; }
+                    add rule netdev %1$s admit meta protocol ip meta pkttype set host
+                    """.formatted(subnet.name()));
         } catch (IOException e) {
-            Discard.enclosure(enclosure, () -> {});
+            machine.remove(subnet.name());
             throw e;
         }
+        return machine.indexOf(subnet.name());
+    }
+
+    /** What remains is among the {@link Leftovers}. */
+    void close() throws IOException {
+        machine.remove(subnet.name());
+        nftables.close();
     }
 }

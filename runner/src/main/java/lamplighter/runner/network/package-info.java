@@ -1,2 +1,2 @@
-/** What containers can reach. All of it lives in namespaces of the box's own, and ends with the guard. */
+/** What containers can reach: a link for each run, a router for each box, and one link from that to the machine. */
 package lamplighter.runner.network;

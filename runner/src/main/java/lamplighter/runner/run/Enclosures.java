@@ -24,6 +24,11 @@ public interface Enclosures {
     /** Where the kernel can see to it, their sockets send data only until then, or with null not at all. */
     default void sendUntil(@Nullable LocalTick end) {}
 
+    /** The id of the filter that sees to it, if there is one. */
+    default @Nullable Integer sendFilter() {
+        return null;
+    }
+
     /** For the rest of the incarnation, {@link #sendUntil} has no effect. */
     default void sendFreely() {}
 

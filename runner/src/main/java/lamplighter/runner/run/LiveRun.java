@@ -18,6 +18,9 @@ public interface LiveRun {
     /** Takes one that was made ahead. Only while it has none, and is not ending. */
     void adopt(Enclosure spare);
 
+    /** Before its app can execute. The network is given the run's {@link Reach}, or else the run ends. */
+    void networkIs(OwnNetwork network);
+
     /** Whether it has been stopped, killed or ended. Look after every wait. */
     boolean isEnding();
 

@@ -1,8 +1,11 @@
 package lamplighter.runner.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One life of an app, from a wake to its confirmed stop; or one preparation for it.
@@ -11,12 +14,34 @@ import java.util.TreeMap;
  * @param appId what the app's user, files and cgroup go by. Its name is only a label.
  * @param port reserved for this run on the whole machine; 0 for a preparation
  * @param environment the box's variables. A run inherits no others.
+ * @param reach as it starts; null from an agent of 0.6.1
  */
-public record Run(int id, String appId, String app, int port, Map<String, String> environment, RunSpec spec) {
+public record Run(
+        int id,
+        String appId,
+        String app,
+        int port,
+        Map<String, String> environment,
+        RunSpec spec,
+        @Nullable Reach reach) {
     public Run {
         if (!appId.matches("[0-9a-f]{32}")) {
             throw new IllegalArgumentException("'" + appId + "' is not an app's id");
         }
+    }
+
+    public Run(int id, String appId, String app, int port, Map<String, String> environment, RunSpec spec) {
+        this(id, appId, app, port, environment, spec, Reach.OPEN);
+    }
+
+    /** Only a container can have any but {@link Reach#OPEN}. Another run ends before it starts. */
+    public Run withReach(Reach next) {
+        return new Run(id, appId, app, port, environment, spec, next);
+    }
+
+    @Override
+    public Reach reach() {
+        return requireNonNullElse(reach, Reach.OPEN);
     }
 
     /** Those of its app's definition, in order, but for any that Lamplighter sets. They are for the app alone. */

@@ -21,6 +21,9 @@ public interface RunKind {
         /** In the box's first agent, before its first guard: forgets what was to last only until a restart. */
         default void boxStarts() throws IOException {}
 
+        /** In an agent that is about to exit for that reason: clears what the guard has left. It blocks. */
+        default void guardHasDied() throws IOException {}
+
         /** Whether no run may go without its limits, so that the box must get hold of the controllers. */
         default boolean setsLimits() {
             return false;
@@ -57,8 +60,16 @@ public interface RunKind {
     /** Enclosures can be opened from now on, and any from before have been killed. */
     default void incarnationBegan() {}
 
-    /** Every run is gone, and the guard is about to exit. */
+    /** Every run is gone, and a seal may follow. */
     default void close() {}
+
+    /** After {@link #close} and any seal, on any thread: the slow part of tidying up. */
+    default void guardExits() {}
+
+    /** Whether each run gets an {@link OwnNetwork}. */
+    default boolean givesOwnNetworks() {
+        return false;
+    }
 
     /** Ends the run: cleanly if a start would need no fetch. */
     default void lookForImage(LiveRun live) {

@@ -33,5 +33,8 @@ public interface RunListener {
     /** The digest of the image that its definition names. */
     default void resolved(int run, String digest) {}
 
+    /** Just before {@link #gone}, if its sockets have yet to deliver what it wrote. */
+    default void stillSending(int run) {}
+
     void gone(int run, Ending ending);
 }

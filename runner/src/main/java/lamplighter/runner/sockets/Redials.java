@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 
 /** Tries each {@link Redial} until it is over. An empty file names it meanwhile, for the box's next guard. No caller waits for the disk. */
-final class Redials implements AutoCloseable {
+public final class Redials implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Redials.class.getName());
     private static final int GAP_SECONDS = 2;
 
@@ -27,15 +28,22 @@ final class Redials implements AutoCloseable {
     private final Map<String, Redial> byEnds = new HashMap<>();
     private final Path folder;
 
-    Redials(Path folder) {
+    public Redials(Path folder) {
         this.folder = folder;
         var _ = thread.scheduleWithFixedDelay(this::tryAll, GAP_SECONDS, GAP_SECONDS, SECONDS);
     }
 
-    void add(Redial redial) {
+    /** The first try is made at once, since this process may be about to end. */
+    public void add(InetSocketAddress address, InetSocketAddress peer) {
+        var redial = new Redial(address, peer);
         thread.execute(() -> {
             try {
-                if (take(redial)) {
+                if (!take(redial)) {
+                    return;
+                }
+                if (!redial.tryAgain()) {
+                    byEnds.remove(redial.ends());
+                } else {
                     var _ = folder.toFile().mkdir();
                     Files.createFile(folder.resolve(redial.name()));
                 }

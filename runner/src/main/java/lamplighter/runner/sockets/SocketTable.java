@@ -43,6 +43,7 @@ public final class SocketTable implements AutoCloseable {
     private static final short REQUEST_ONE = 1;
     private static final short REQUEST_ALL = 0x301;
     static final byte IPPROTO_TCP = 6;
+    private static final int TCP_FIN_WAIT1 = 4;
     private static final int TCP_TIME_WAIT = 6;
     private static final int TCP_LISTEN = 10;
     private static final int MSG_DONTWAIT = 0x40;
@@ -54,7 +55,7 @@ public final class SocketTable implements AutoCloseable {
     private static final short INET_DIAG_SK_BPF_STORAGES = (short) 0x8014;
 
     /** FIN_WAIT1, LAST_ACK and CLOSING: its peer has not acknowledged its close. */
-    private static final int CLOSING_STATES = (1 << 4) | (1 << 9) | (1 << 11);
+    private static final int CLOSING_STATES = (1 << TCP_FIN_WAIT1) | (1 << 9) | (1 << 11);
 
     // In a struct nlmsghdr with the struct inet_diag_req_v2 or inet_diag_msg that follows it.
     private static final int TYPE = 4;
@@ -101,8 +102,10 @@ public final class SocketTable implements AutoCloseable {
     /**
      * @param stamp what follows its mark, or 0 if it has none
      * @param id the kernel's name for it, which no later socket has
+     * @param closedFirst whether it is closed, and its peer is not
      */
-    record Connection(InetSocketAddress address, Entry entry, long stamp, byte family, ByteBuffer id) {}
+    record Connection(
+            InetSocketAddress address, Entry entry, long stamp, byte family, ByteBuffer id, boolean closedFirst) {}
 
     public SocketTable() {
         this(null);
@@ -168,18 +171,35 @@ public final class SocketTable implements AutoCloseable {
     /** Each says whether a BPF program has left that mark on it. The kernel looks at every connection of the machine for this. */
     List<Connection> closing(long mark, boolean alsoOpen) {
         List<Connection> found = new ArrayList<>();
+        var _ = listConnections(mark, alsoOpen ? CONNECTED_STATES : CLOSING_STATES, found);
+        return found;
+    }
+
+    /** As {@link #closing}, for a caller who must miss none. */
+    List<Connection> allClosing() throws IOException {
+        List<Connection> found = new ArrayList<>();
+        if (!listConnections(0, CLOSING_STATES, found)) {
+            throw new IOException("the kernel did not list its sockets");
+        }
+        return found;
+    }
+
+    /** False unless the list is whole. */
+    private boolean listConnections(long mark, int states, List<Connection> found) {
+        boolean isWhole = true;
         for (byte family : new byte[] {AF_INET, AF_INET6}) {
-            begin(SOCK_DIAG_BY_FAMILY, REQUEST_ALL, family, alsoOpen ? CONNECTED_STATES : CLOSING_STATES);
+            begin(SOCK_DIAG_BY_FAMILY, REQUEST_ALL, family, states);
             bytes.put(new byte[ID_BYTES]).putShort((short) Integer.BYTES).putShort(INET_DIAG_REQ_SK_BPF_STORAGES);
-            var _ = send()
+            isWhole &= send()
                     && readList(at -> {
                         Entry entry = entryAt(at);
                         var address = new InetSocketAddress(entry.address(), portAt(at, PORT));
                         var id = ByteBuffer.allocate(ID_BYTES).put(0, bytes, at + ID, ID_BYTES);
-                        found.add(new Connection(address, entry, stampAt(at, mark), family, id));
+                        boolean closedFirst = bytes.get(at + STATE) == TCP_FIN_WAIT1;
+                        found.add(new Connection(address, entry, stampAt(at, mark), family, id, closedFirst));
                     });
         }
-        return found;
+        return isWhole;
     }
 
     /** Discards it, and sends its peer one reset. A kernel without CONFIG_INET_DIAG_DESTROY leaves it to time out. */

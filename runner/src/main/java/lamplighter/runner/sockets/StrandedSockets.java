@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -15,7 +16,9 @@ import java.util.stream.Stream;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.linux.FollowedProcess;
 import lamplighter.runner.linux.SendDeadline;
+import lamplighter.runner.run.Connections;
 import lamplighter.runner.run.Members;
+import lamplighter.runner.run.Run;
 import lamplighter.runner.sockets.SocketTable.Connection;
 
 /**
@@ -96,7 +99,7 @@ public final class StrandedSockets implements AutoCloseable {
 
     private void redialIfGone(Connection socket) {
         if (table.receiver(socket.address(), socket.entry().peer()).isEmpty()) {
-            redials.add(new Redial(socket.address(), socket.entry().peer()));
+            redials.add(socket.address(), socket.entry().peer());
         }
     }
 
@@ -115,7 +118,28 @@ public final class StrandedSockets implements AutoCloseable {
         }
     }
 
-    /** Before the guard's cgroups are removed. Not all are a run's: containers send through their uplink's. */
+    /** Of a run in the box's own network, before its cgroup is removed. The box reads the replies from its port at the pace of their visitors. */
+    public Connections connectionsOf(Run run, Members.OfCgroup members) {
+        Set<Long> cgroups = new Cgroup(members.folder(), Map.of()).ids();
+        var unsent = new UnsentData(
+                run.app(),
+                SocketTable::brief,
+                socket -> cgroups.contains(socket.entry().cgroup())
+                        && socket.address().getPort() != run.port());
+        return new Connections() {
+            @Override
+            public boolean areSending() {
+                return unsent.exists();
+            }
+
+            @Override
+            public void cut() {
+                unsent.drop().forEach(ends -> redials.add(ends.own(), ends.peer()));
+            }
+        };
+    }
+
+    /** Before the guard's cgroups are removed. */
     public void guardIsEnding() {
         lastCgroups.addAll(own.ids());
     }

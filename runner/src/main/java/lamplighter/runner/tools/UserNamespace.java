@@ -33,7 +33,7 @@ public final class UserNamespace {
     }
 
     /** With none of the box's variables, and outside its working folder. */
-    public static ProcessBuilder withoutSecrets(List<String> command) {
+    private static ProcessBuilder withoutSecrets(List<String> command) {
         var builder = new ProcessBuilder(new ArrayList<>(command))
                 .directory(Path.of("/").toFile());
         builder.environment().keySet().retainAll(List.of("PATH"));

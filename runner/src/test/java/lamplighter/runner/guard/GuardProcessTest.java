@@ -22,7 +22,7 @@ class GuardProcessTest {
             long pid = Long.parseLong(parent.inputReader().readLine());
             int[] pipe = Linux.pipe();
             var guard = new GuardProcess(
-                    new GuardProcess.Saved(pid, pipe[0], pipe[1], null, null, false, null),
+                    new GuardProcess.Saved(pid, pipe[0], pipe[1], null, null, false, null, null),
                     IntUnaryOperator.identity(),
                     thread);
             var gone = new CompletableFuture<Boolean>();

@@ -1,0 +1,340 @@
+package lamplighter.e2e.containers;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static lamplighter.e2e.containers.TestImages.sh;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import jdk.net.ExtendedSocketOptions;
+import lamplighter.node.NetworkNamespace;
+import lamplighter.runner.network.Destination;
+import lamplighter.runner.network.Firewall;
+import lamplighter.runner.network.Router;
+import lamplighter.runner.network.RunLink;
+import lamplighter.runner.run.Connections;
+import lamplighter.runner.run.Reach;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The containers' network with no box. This test's own namespace is the machine, and it holds the sockets of containers and peers. */
+class RouterIT {
+    private static final InetSocketAddress DATABASE = new InetSocketAddress(Machine.OUTSIDE, 5432);
+    private static final InetSocketAddress ON_THE_MACHINE = new InetSocketAddress(Machine.OWN, 81);
+    private static final int MILLIS = (int) PATIENCE.toMillis();
+
+    /** For what must not happen. A loaded machine can only make such a test pass. */
+    private static final int SILENCE_MILLIS = 500;
+
+    @TempDir
+    Path dir;
+
+    private final List<Closeable> open = new ArrayList<>();
+    private final List<Router> routers = new ArrayList<>();
+    private NetworkNamespace world;
+    private ServerSocket database;
+
+    private record Container(NetworkNamespace network, RunLink link) {}
+
+    @BeforeEach
+    void aMachineOneLinkFromADatabase() throws IOException {
+        TestImages.assumeContainersCanRun();
+        sh("nft flush ruleset; iptables -P FORWARD ACCEPT; iptables -F; echo 0 >/proc/sys/net/ipv4/ip_forward");
+        world = neighbour("out", Machine.OWN, Machine.OUTSIDE);
+        database = keep(world.inside(ServerSocketChannel::open))
+                .bind(DATABASE, 100)
+                .socket();
+        database.setSoTimeout(MILLIS);
+    }
+
+    @AfterEach
+    void closeAll() throws IOException {
+        routers.forEach(Router::close);
+        for (Closeable each : open.reversed()) {
+            each.close();
+        }
+    }
+
+    @Test
+    void eachEndSeesTheOthersReset() throws IOException {
+        Container shop = container(router());
+        for (boolean byTheApp : List.of(true, false)) {
+            Socket app = connect(shop, DATABASE, MILLIS);
+            Socket session = accept();
+            assertThat(session.getInetAddress().getHostAddress()).isEqualTo(Machine.OWN);
+            (byTheApp ? app : session).setSoLinger(true, 0);
+            (byTheApp ? app : session).close();
+
+            assertIsReset(byTheApp ? session : app);
+        }
+    }
+
+    @Test
+    void aKeepaliveFindsADeadDatabase() throws IOException {
+        Socket app = connect(container(router()), DATABASE, MILLIS);
+        app.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 1);
+        app.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 1);
+        app.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 1);
+        app.setKeepAlive(true);
+
+        cutTheDatabaseOff();
+
+        assertThatThrownBy(app.getInputStream()::read).hasMessage("Connection timed out");
+    }
+
+    @Test
+    void aRunReachesNothingWhileItIsHeldOrShut() throws IOException {
+        Container shop = container(router());
+        var nameServer = new InetSocketAddress(Router.NAME_SERVER, 53);
+        for (InetSocketAddress peer : List.of(DATABASE, nameServer)) {
+            shop.link().setReach(Reach.HELD);
+            assertThatThrownBy(() -> connect(shop, peer, SILENCE_MILLIS)).isInstanceOf(SocketTimeoutException.class);
+            shop.link().setReach(Reach.SHUT);
+            assertThatThrownBy(() -> connect(shop, peer, MILLIS)).isInstanceOf(ConnectException.class);
+            shop.link().setReach(Reach.OPEN);
+            connect(shop, peer, MILLIS);
+        }
+    }
+
+    @Test
+    void whatAHeldRunHadWrittenArrivesOnceItIsOpened() throws IOException {
+        Container shop = container(router());
+        Socket app = connect(shop, DATABASE, MILLIS);
+        Socket session = accept();
+        shop.link().setReach(Reach.HELD);
+        app.getOutputStream().write(7);
+        session.setSoTimeout(SILENCE_MILLIS);
+        assertThatThrownBy(session.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+
+        shop.link().setReach(Reach.OPEN);
+
+        session.setSoTimeout(MILLIS);
+        assertThat(session.getInputStream().read()).isEqualTo(7);
+    }
+
+    @Test
+    void aCutFreesAllThatTheRunHeldAndItsPeerIsResetThoughItWasAway() throws IOException {
+        Container shop = container(router());
+        Socket app = connect(shop, DATABASE, MILLIS);
+        Socket session = accept();
+        cutTheDatabaseOff();
+        app.getOutputStream().write(7);
+        app.close();
+        Connections left = shop.link().connectionsOf("shop");
+        assertThat(left.areSending()).isTrue();
+
+        left.cut();
+
+        await().atMost(PATIENCE).until(() -> !in(shop.network(), "ip link").contains("eth0"));
+        await().atMost(PATIENCE).until(() -> flowsOfContainers() == 0);
+        in(world, "nft delete table inet cut");
+        assertIsReset(session);
+    }
+
+    @Test
+    void soIsAllFreedAfterARunWithNothingUnsentAndItsPeerSeesAnOrderlyEnd() throws IOException {
+        Container shop = container(router());
+        connect(shop, DATABASE, MILLIS).close();
+        Socket session = accept();
+        Connections left = shop.link().connectionsOf("shop");
+        assertThat(left.areSending()).isFalse();
+        assertThat(flowsOfContainers()).isEqualTo(1);
+
+        left.release();
+
+        await().atMost(PATIENCE).until(() -> !in(shop.network(), "ip link").contains("eth0"));
+        await().atMost(PATIENCE).until(() -> flowsOfContainers() == 0);
+        assertThat(session.getInputStream().read()).isEqualTo(-1);
+    }
+
+    /** The flows are given ten minutes, so that their count does not depend on the machine's speed. */
+    @Test
+    void greedyContainersHaveBoundsAndTheirNeighbourKeepsItsShare() throws IOException {
+        Router router = router();
+        sh("nft 'table ip test { ct timeout long { protocol udp; l3proto ip; policy = { unreplied: 600 }; };"
+                + " chain first { type filter hook prerouting priority mangle - 1; ct timeout set \"long\"; }; }'");
+        in(world, "nft 'table ip quiet { chain in { type filter hook input priority 0; udp dport != 5432 drop; }; }'");
+        Container first = container(router);
+        flood(first);
+        assertThat(flowsOfContainers()).isEqualTo(4096);
+        for (int i = 0; i < 5; i++) {
+            flood(container(router));
+        }
+        assertThat(flowsOfContainers()).isEqualTo(6 * 256 + 16_384);
+
+        DatagramSocket collector =
+                keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
+        collector.setSoTimeout(MILLIS);
+        send(container(router), DATABASE);
+        collector.receive(new DatagramPacket(new byte[1], 1));
+        connect(first, DATABASE, MILLIS);
+    }
+
+    @Test
+    void boxesWorkSideBySideWhereIptablesDropsByDefaultAndLeaveOnlyForwarding() throws IOException {
+        sh("echo 1 >/proc/sys/net/ipv4/ip_forward; iptables -P FORWARD DROP; iptables -A FORWARD -i docker0 -j ACCEPT");
+        String before = machinesNetwork();
+        Container shop = container(router());
+        Container blog = container(router());
+        connect(shop, DATABASE, MILLIS);
+        var listener = keep(blog.network().inside(ServerSocketChannel::open)).bind(null);
+        var blogsPort = new InetSocketAddress(
+                connect(blog, DATABASE, MILLIS).getLocalAddress(),
+                listener.socket().getLocalPort());
+        assertThatThrownBy(() -> connect(shop, blogsPort, MILLIS)).isInstanceOf(ConnectException.class);
+
+        routers.removeFirst().close();
+        connect(blog, DATABASE, MILLIS);
+        routers.removeFirst().close();
+
+        assertThat(machinesNetwork()).isEqualTo(before);
+        assertThat(flowsOfContainers()).isZero();
+    }
+
+    @Test
+    void aFlushOfTheMachinesRulesOpensNothingAndStopsNothing() throws IOException {
+        Container shop = container(router());
+        keep(ServerSocketChannel.open()).bind(new InetSocketAddress(80));
+
+        sh("nft flush ruleset; iptables -F; iptables -P FORWARD DROP");
+
+        assertThatThrownBy(() -> connect(shop, new InetSocketAddress(Machine.OWN, 80), MILLIS))
+                .isInstanceOf(ConnectException.class);
+        connect(shop, DATABASE, MILLIS);
+    }
+
+    @Test
+    void theMachineSeesItsOwnAddressAndNobodyGetsAPrivilegedPort() throws IOException {
+        Container shop = container(router());
+        ServerSocket local =
+                keep(ServerSocketChannel.open()).bind(ON_THE_MACHINE).socket();
+        int port = 700;
+        for (ServerSocket server : List.of(local, database)) {
+            keep(shop.network().inside(SocketChannel::open))
+                    .bind(new InetSocketAddress(port++))
+                    .connect(server.getLocalSocketAddress());
+
+            Socket session = keep(server.accept());
+            assertThat(session.getInetAddress().getHostAddress()).isEqualTo(Machine.OWN);
+            assertThat(session.getPort()).isGreaterThan(1023);
+        }
+    }
+
+    @Test
+    void theMachineDoesNotBecomeARouterForItsNeighbours() throws IOException {
+        var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);
+        Socket app = connect(container(router()), DATABASE, MILLIS);
+        accept();
+
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+        assertThatThrownBy(() -> connect(stranger, new InetSocketAddress(app.getLocalAddress(), 80), SILENCE_MILLIS))
+                .as("a container would have refused")
+                .isInstanceOf(SocketTimeoutException.class);
+
+        sh("nft delete table ip lamplighter-forwarding");
+        connect(stranger, DATABASE, MILLIS);
+    }
+
+    private Router router() throws IOException {
+        var firewall = new Firewall(List.of(Destination.parse(Machine.OWN + ":81")), List.of());
+        routers.add(new Router(firewall, dir.resolve("redials-" + routers.size())));
+        return routers.getLast();
+    }
+
+    private Container container(Router router) throws IOException {
+        NetworkNamespace network = namespace();
+        return new Container(network, router.connect(network));
+    }
+
+    private NetworkNamespace namespace() throws IOException {
+        Process holder = new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; read _").start();
+        open.add(holder::destroyForcibly);
+        assertThat(holder.getInputStream().read()).isNotNegative();
+        return NetworkNamespace.of(holder.pid());
+    }
+
+    /** A machine that routes everything through this one. */
+    private NetworkNamespace neighbour(String link, String own, String its) throws IOException {
+        NetworkNamespace network = namespace();
+        sh(
+                "ip link add $1 type veth peer name in netns $2; ip address add $3/24 dev $1; ip link set $1 up",
+                link,
+                network.pid(),
+                own);
+        open.add(() -> sh("ip link delete $1", link));
+        in(network, "ip address add %s/24 dev in; ip link set in up; ip route add default via %s".formatted(its, own));
+        return network;
+    }
+
+    private void cutTheDatabaseOff() {
+        in(world, "nft 'table inet cut { chain in { type filter hook input priority 0; tcp dport 5432 drop; }; }'");
+    }
+
+    private Socket connect(Container from, InetSocketAddress peer, int millis) throws IOException {
+        Socket socket = keep(from.network().inside(SocketChannel::open)).socket();
+        socket.setSoTimeout(MILLIS);
+        socket.connect(peer, millis);
+        return socket;
+    }
+
+    private Socket accept() throws IOException {
+        Socket session = keep(database.accept());
+        session.setSoTimeout(MILLIS);
+        return session;
+    }
+
+    private static void send(Container from, InetSocketAddress peer) throws IOException {
+        try (var socket = from.network().inside(DatagramChannel::open).socket()) {
+            socket.send(new DatagramPacket(new byte[1], 1, peer));
+        }
+    }
+
+    /** Tries 5,000 flows, each from a socket that is closed at once. */
+    private static void flood(Container from) throws IOException {
+        for (int port = 10_000; port < 15_000; port++) {
+            send(from, new InetSocketAddress(Machine.OUTSIDE, port));
+        }
+    }
+
+    private static void assertIsReset(Socket socket) {
+        assertThatThrownBy(() -> socket.getInputStream().read())
+                .isInstanceOf(SocketException.class)
+                .hasMessageContaining("reset");
+    }
+
+    private static int flowsOfContainers() {
+        return Integer.parseInt(sh("grep -c src=253 /proc/net/nf_conntrack || true"));
+    }
+
+    private static String machinesNetwork() {
+        return sh("ip -br link | cut -d' ' -f1; ip -4 route | cut -d' ' -f1-3; nft list tables; iptables -S");
+    }
+
+    private static String in(NetworkNamespace network, String script) {
+        return sh("nsenter --net --target=$1 sh -ec \"$2\"", network.pid(), script);
+    }
+
+    private <T extends Closeable> T keep(T closeable) {
+        open.add(closeable);
+        return closeable;
+    }
+}

@@ -1,0 +1,121 @@
+package lamplighter.runner.network;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.util.List;
+import lamplighter.node.SystemCall;
+import lamplighter.runner.run.Connections;
+import lamplighter.runner.run.OwnNetwork;
+import lamplighter.runner.run.Reach;
+import lamplighter.runner.sockets.UnsentData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One container's link to the {@link Router}. Its group there says what becomes of its packets, so one message to the kernel opens or cuts it.
+ * It holds the container's namespace open, for the sake of the sockets that outlast the run.
+ */
+public final class RunLink implements OwnNetwork {
+    /** A link in no other group passes nothing. */
+    static final int HELD = 0;
+
+    static final int OPEN = 1;
+    static final int SHUT = 2;
+    static final int CUT = 3;
+
+    private final Router router;
+    private final Links links;
+    private final int index;
+    private final InetAddress address;
+    private final SystemCall.Descriptor namespace;
+    private int group = HELD;
+    private volatile boolean isOver;
+    private volatile @Nullable UnsentData sending;
+    private volatile List<UnsentData.Ends> reset = List.of();
+
+    RunLink(Router router, Links links, int index, InetAddress address, SystemCall.Descriptor namespace) {
+        this.router = router;
+        this.links = links;
+        this.index = index;
+        this.address = address;
+        this.namespace = namespace;
+    }
+
+    /** A link that is cut stays so. */
+    @Override
+    public void setReach(Reach reach) throws IOException {
+        setGroup(
+                switch (reach) {
+                    case OPEN -> OPEN;
+                    case HELD -> HELD;
+                    case SHUT -> SHUT;
+                });
+    }
+
+    synchronized void setGroup(int next) throws IOException {
+        if (group != next && group != CUT) {
+            links.setGroup(index, next);
+            group = next;
+        }
+    }
+
+    /** For one that no run has used. */
+    public void discard() {
+        if (!isOver) {
+            isOver = true;
+            router.retire(this);
+        }
+    }
+
+    @Override
+    public Connections connectionsOf(String app) {
+        UnsentData unsent = UnsentData.inside(app, namespace);
+        return new Connections() {
+            @Override
+            public boolean areSending() {
+                sending = !isOver && unsent.exists() ? unsent : null;
+                return sending != null;
+            }
+
+            @Override
+            public void cut() {
+                cutIfSending();
+            }
+
+            @Override
+            public void release() {
+                discard();
+            }
+        };
+    }
+
+    /** The resets go first, since they need the link. A guard that cannot cut it must not go on. */
+    void cutIfSending() {
+        UnsentData unsent = sending;
+        if (unsent == null) {
+            return;
+        }
+        sending = null;
+        isOver = true;
+        reset = unsent.drop();
+        try {
+            setGroup(CUT);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        router.removeNow(this);
+    }
+
+    InetAddress address() {
+        return address;
+    }
+
+    List<UnsentData.Ends> reset() {
+        return reset;
+    }
+
+    /** Once it has been removed. */
+    void close() throws IOException {
+        namespace.close();
+    }
+}

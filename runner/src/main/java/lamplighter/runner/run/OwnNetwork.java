@@ -1,0 +1,12 @@
+package lamplighter.runner.run;
+
+import java.io.IOException;
+
+/** The network of a run that has one to itself. */
+public interface OwnNetwork {
+    /** It has taken effect when this returns. */
+    void setReach(Reach reach) throws IOException;
+
+    /** Once, when the run is gone. */
+    Connections connectionsOf(String app);
+}
