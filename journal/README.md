@@ -41,6 +41,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [A command's targets](command-targets.md)
 - [Where an app's definition lives](app-definitions.md)
 - [Storing what a deploy meant](deploy-intent.md)
+- [A version never changes](immutable-versions.md)
 - [Sealing secrets](secrets.md)
 - [A call for every command](whole-api.md)
 - [Taking turns on one key](taking-turns.md)

@@ -57,7 +57,7 @@ All are at d713c93c, which has three changes to the protocol that were later und
 | seeds | checker | verdict |
 |---|---|---|
 | 9710473, 9716611 | `DefinitionsHold` | By the traces, the checker's error. The old run came back after two failed deploys in a row, as [G555](bugs/G555-move-after-a-failed-deploy-runs-what-was-set.md) intends. `ReturningRun` does not set `awaitsTrial` again for the second. |
-| 9717427, 9712147 | `DefinitionsHold` | Probably the checker's error: it loses track of an app that is deleted and imported again under its id. |
+| 9717427, 9712147 | `DefinitionsHold` | The checker's [errors](immutable-versions.md#tests), about apps that were deleted. |
 | 9711030, 9712680, 9717243 | `BlameHasCause` | Not traced. Earlier such seeds were [K70](bugs/K70-innocent-app-is-held-back.md). |
 | 9706514 | `BystandersUndisturbed` | Not traced. An app was stopped beside two handovers of others. |
 | 9716152 | `ReboundIn60` | Not traced. A slot with no last owner was not claimed in 60 s. |

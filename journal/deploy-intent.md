@@ -1,5 +1,7 @@
 # Storing what a deploy meant
 
+This describes 0.6.1. [A version never changes](immutable-versions.md) replaced all of it but `Intent`.
+
 ## The problem
 
 An independent test of deploys found nine bugs with one root: G13, G26 to G31, G65 and G66. What a command meant was inferred from equal keys, and secrets that are sealed twice are never equal.

@@ -1,4 +1,4 @@
-# G481: a tag that was set again during a start was dropped (open)
+# G481: a tag that was set again during a start was dropped 
 
 **Found by** an independent test of clients, by reading.
 
@@ -20,6 +20,6 @@ Every such set made a version, but the safeguard needed equal requests that were
 
 After the undoing both scripts pass, but for the case of the dropped set, which is G481 itself. By reading, the tester expects that a set of the tag just after the start still leaves a sleeping app to wake on a broken push. That was not run.
 
-**Left to try.** Have the box look the tag up as such a set arrives, and make a version only if it has moved.
+**Fix.** The box looks the tag up as the set arrives, and a version is made only if it has moved. See [A version never changes](../immutable-versions.md).
 
-**Test.** `DeployTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain` and `soIsOneThatComesWithASecret`, expected to fail.
+**Test.** `DigestsTest.aTagThatIsSetAgainDuringAStartIsLookedUpAgain`, and `oneThatHasNotMovedMakesNoVersion` for G551.

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -54,9 +55,6 @@ final class App {
     private boolean lapsed;
     private boolean hasLeft;
 
-    /** No visitor sees a build before the bucket names it, or an heir could run the same version on another. */
-    private int awaitedPins;
-
     /** @param changed is called whenever {@link #isAwake} has changed */
     App(BoxContext box, AppTenure tenure, Runnable changed) {
         this.box = box;
@@ -96,7 +94,7 @@ final class App {
     /** Gives the request to its run, waking first if need be. */
     void serve(AppRequest request) {
         visitors.noteUnanswered();
-        if (phase instanceof Phase.Serving(WatchedRun run) && awaitedPins == 0 && run.takesRequests()) {
+        if (phase instanceof Phase.Serving(WatchedRun run) && run.takesRequests()) {
             if (request.isAllowed()) { // A wake takes time, so the lease is checked once more (rule 12).
                 run.serve(request);
             } else {
@@ -132,13 +130,13 @@ final class App {
 
     /** Its next run is of that version, and must follow at once. If that run does not become ready, the one before it returns. */
     void tryOut(Definition next, Consumer<Optional<DeployFailure>> outcome) {
-        running().ifPresent(tenure::makesWay);
+
         versions.tryOut(next, outcome);
         wants.add(Want.DEPLOY);
     }
 
     /** Its limits and its check change with its next run. Returns whether the run that it has may go on. */
-    boolean redefine(Definition next) {
+    boolean redefine(NextRun next) {
         versions.wasTold(next);
         habits = box.habitsOf(versions.settled());
         boolean allowed = box.objectionTo(versions.settled()) == null;
@@ -209,7 +207,7 @@ final class App {
     private void stateWasRead(AppTenure.State read) {
         switch (read) {
             case AppTenure.State.Known known -> {
-                versions.wasRead(known.definition());
+                versions.wasRead(known.nextRun());
                 habits = box.habitsOf(versions.settled());
                 String objection = box.objectionTo(versions.next());
                 bar = null;
@@ -251,7 +249,7 @@ final class App {
     }
 
     AwaitedImage awaitImage(Runnable imageChanged) {
-        return new AwaitedImage(tenure.app(), versions.next(), host.preparer(), imageChanged);
+        return new AwaitedImage(tenure, versions.next(), host, imageChanged);
     }
 
     /** False if the box has no place for another run. */
@@ -271,7 +269,6 @@ final class App {
     /** @param checked whether the run has passed a check, which counts as an answer */
     void woke(WatchedRun run, boolean checked) {
         step(new Phase.Serving(run));
-        Definition definition = run.definition();
         host.starts().ready(this);
         host.events()
                 .woke(tenure.app().name(), tenure.generation(), traffic.now().since(run.launchedAt));
@@ -279,19 +276,16 @@ final class App {
         if (checked) {
             answering();
         }
-        tenure.served(definition);
+        served(run);
+    }
+
+    /** The run has become ready, or has finished its job. */
+    private void served(WatchedRun run) {
+        tenure.served(run.definition());
+        versions.served(run.definition()).ifPresent(setback -> tenure.failed(setback.failed(), setback.cause()));
         if (run.isOnTrial()) {
-            redefine(definition);
+            redefine(new NextRun(run.definition(), null));
             endTrial(Optional.empty());
-            return;
-        }
-        tenure.cameBack();
-        if (definition.digest() != null && versions.next().digest() == null) {
-            awaitedPins++;
-            tenure.awaitPin(() -> traffic.execute(() -> {
-                awaitedPins--;
-                serveWaiting();
-            }));
         }
     }
 
@@ -335,15 +329,13 @@ final class App {
             return;
         }
         boolean onTrial = versions.hasTrial();
-        if (!onTrial) {
-            tenure.ranOut();
-        }
+
         health.foundNoImage(versions.next());
         unasked.failed(began, traffic.now(), false);
         if (onTrial) {
             trialFailed(why, AppRun.Exit.UNAVAILABLE);
         } else {
-            failed(why, health.failed(why, began, false, false));
+            failed(why, began, false, false);
         }
         reviseUnanswered();
         carryOn();
@@ -354,16 +346,18 @@ final class App {
         if (!health.foundNoRoom(why)) {
             return;
         }
-        if (versions.hasTrial()) { // The version before it may fit.
-            failTrial(host.starts().isTooLarge(this) ? DeployFailure.ofVersion(why) : DeployFailure.ofBox(why));
-            health.forgetLackOfRoom();
-            callOffStart();
-            wakeIfWanted();
-        } else {
+        boolean isTooLarge = host.starts().isTooLarge(this);
+        if (versions.hasTrial()) {
+            failTrial(isTooLarge ? DeployFailure.ofVersion(why) : DeployFailure.ofBox(why));
+        } else if (!isTooLarge || !versions.fallBack(versions.next(), why)) {
             giveUp(why);
             visitors.takeAll()
                     .forEach(request -> request.refuse(Refusal.OVERLOADED, "The box has no room for another app."));
+            return;
         }
+        health.forgetLackOfRoom(); // The version before it may fit.
+        callOffStart();
+        wakeIfWanted();
     }
 
     // From Starting or Serving to Asleep.
@@ -437,20 +431,17 @@ final class App {
         }
         host.starts().gone(this);
         footprint.ended();
-        if (tenure.isOpen() && !hasLeft && !versions.hasTrial()) {
-            tenure.ranOut();
-        }
-        if (last.activity.hasBegun()) {
-            versions.served(last.definition());
-        }
+
         if (fault == null) {
             host.events().fellAsleep(tenure.app().name(), why);
-        } else if (last.isOnTrial() && !last.activity.hasBegun()) {
-            trialFailed(fault, exit);
         } else if (exit == AppRun.Exit.CLEAN && mayBeJob(last.definition())) {
             jobSucceeded(why, last);
+        } else if (last.isOnTrial() && !last.activity.hasBegun()) {
+            trialFailed(fault, exit);
+        } else if (blamesItsVersion(last, exit) && versions.fallBack(last.definition(), fault)) {
+            fellBack(fault);
         } else {
-            failed(fault, health.failed(fault, last.launchedAt, last.activity.hasBegun(), last.hasRequests()));
+            failed(fault, last.launchedAt, last.activity.hasBegun(), last.hasRequests());
         }
         reviseUnanswered();
         stopping.whenGone().forEach(Runnable::run);
@@ -465,13 +456,34 @@ final class App {
         }
     }
 
+    /** A job that fails may have done half its work, so an older build is no remedy. It is only tried again. */
+    private boolean blamesItsVersion(WatchedRun run, AppRun.Exit exit) {
+        return !run.activity.hasBegun()
+                && exit != AppRun.Exit.UNAVAILABLE
+                && (visitors.areWaiting() || !mayBeJob(run.definition()));
+    }
+
+    /** As after a failed trial, nobody is blamed or refused, and the next start follows at once. */
+    private void fellBack(String fault) {
+        host.events()
+                .failed(
+                        tenure.app().name(),
+                        "%s, so version %d is tried"
+                                .formatted(fault, versions.next().version()),
+                        Duration.ZERO);
+        wants.setMadeWay(true);
+    }
+
     private boolean mayBeJob(Definition definition) {
-        return definition.schedule().isPresent() && !habits.alwaysOn();
+        return definition.schedule().isPresent() && !box.habitsOf(definition).alwaysOn();
     }
 
     /** It never listened, which fails only its visitors. No other box is asked for, since that would do the work again. */
     private void jobSucceeded(String why, WatchedRun run) {
         wants.met();
+        if (!run.activity.hasBegun()) {
+            served(run);
+        }
         unasked.reset();
         if (visitors.areWaiting()) {
             host.events().failed(tenure.app().name(), why, health.pauseAfter(why, run.launchedAt, false));
@@ -482,8 +494,9 @@ final class App {
         }
     }
 
-    private void failed(String fault, Duration pause) {
-        host.events().failed(tenure.app().name(), fault, pause);
+    private void failed(String fault, LocalTick began, boolean hadListened, boolean hadRequests) {
+        String cause = versions.endFallback(fault);
+        host.events().failed(tenure.app().name(), cause, health.failed(cause, began, hadListened, hadRequests));
         wants.startFailed(versions.settled().runsUnasked());
     }
 
@@ -543,7 +556,7 @@ final class App {
 
     /** Takes over the run that an earlier agent had, in the phase that it had. */
     WatchedRun restore(SavedApp saved) {
-        versions.wasRead(saved.settled());
+        versions.wasRead(new NextRun(saved.settled(), null));
         habits = box.habitsOf(saved.settled());
         footprint.expect(saved.perMinute(), saved.cost(), traffic.now());
         var run = new WatchedRun(this, host, tenure, saved);
@@ -558,8 +571,6 @@ final class App {
             run.stop();
         } else if (run.activity.hasBegun()) {
             tenure.served(saved.running());
-        } else if (saved.running().version() > 0) {
-            tenure.readState(_ -> {}); // So that the slot knows whether this run is coming back from a deploy.
         }
         return run;
     }
@@ -646,11 +657,6 @@ final class App {
         return requireNonNull(run()).activity;
     }
 
-    /** Ready or not: a run that is coming back from one failed deploy must come back from the next too. */
-    Optional<Definition> running() {
-        return isEnding() ? Optional.empty() : Optional.ofNullable(run()).map(WatchedRun::definition);
-    }
-
     boolean runs(Definition definition) {
         return phase instanceof Phase.Serving(WatchedRun run)
                 && run.isReady()
@@ -675,7 +681,7 @@ final class App {
 
     /** After a commit that is not settled, as in an outage, its next run could not start. */
     boolean mustStayAwake() {
-        return habits.alwaysOn() || tenure.isSaving() || awaitedPins > 0;
+        return habits.alwaysOn() || tenure.isSaving();
     }
 
     boolean asksToStayAwake() {

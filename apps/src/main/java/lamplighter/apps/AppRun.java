@@ -3,8 +3,10 @@ package lamplighter.apps;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,11 @@ public interface AppRun {
         /** Whether its runs reach nothing outside while their app {@linkplain RunTenure#isRehearsal is a rehearsal's}. Any thread may ask. */
         default boolean canShutOff() {
             return false;
+        }
+
+        /** Asks which build that image names now, and fetches nothing. */
+        default void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+            answer.accept(new ImageLookup.Found(null));
         }
 
         /** How many it will run at once, or 0 if it does not know. */

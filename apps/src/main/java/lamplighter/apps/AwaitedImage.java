@@ -3,13 +3,16 @@ package lamplighter.apps;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
-import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The image of an app in the {@link StartQueue}. A start is given room only once its image is at hand, and only a fetch waits for a
  * registry's turn. So a registry that hangs holds up nothing but the images that it owes.
+ *
+ * <p>A version that lacks its digest gets it from this fetch, and is not started before the bucket has that.
  */
 final class AwaitedImage {
     enum State {
@@ -19,22 +22,27 @@ final class AwaitedImage {
         AT_HAND
     }
 
-    private final AppRef app;
+    private final AppTenure tenure;
+    private final Scheduler traffic;
     private final Definition version;
     private final Preparer.@Nullable Fetch images;
     private final Runnable changed;
     private Definition pinned;
     private State state = State.AT_HAND;
 
-    AwaitedImage(AppRef app, Definition version, @Nullable Preparer preparer, Runnable changed) {
-        this.app = app;
+    AwaitedImage(AppTenure tenure, Definition version, AppHost host, Runnable changed) {
+        Preparer preparer = host.preparer();
+        this.tenure = tenure;
+        traffic = host.traffic();
         this.version = version;
         this.changed = changed;
         pinned = version;
         images = preparer == null ? null : preparer.images();
-        if (images != null) {
+        if (images != null && version.lacksDigest()) {
+            state = State.ABSENT;
+        } else if (images != null) {
             state = State.LOOKING;
-            images.look(app, version, isAtHand -> become(isAtHand ? State.AT_HAND : State.ABSENT));
+            images.look(tenure.app(), version, isAtHand -> become(isAtHand ? State.AT_HAND : State.ABSENT));
         }
     }
 
@@ -54,10 +62,21 @@ final class AwaitedImage {
     void fetch(Cores cores, Consumer<String> failed) {
         state = State.FETCHING;
         Runnable ended = cores.addFetch(version.imageSource());
-        requireNonNull(images).fetch(app, version, digest -> pinned = version.pinnedTo(digest), failure -> {
+        requireNonNull(images).fetch(tenure.app(), version, digest -> pinned = version.pinnedTo(digest), failure -> {
             ended.run();
-            become(failure.isEmpty() ? State.AT_HAND : State.ABSENT);
-            failure.ifPresent(failed);
+            if (failure.isPresent()) {
+                become(State.ABSENT);
+                failed.accept(failure.get());
+            } else if (pinned.equals(version)) {
+                become(State.AT_HAND);
+            } else {
+                tenure.pin(
+                        pinned,
+                        stored -> traffic.execute(() -> {
+                            pinned = stored;
+                            become(State.AT_HAND);
+                        }));
+            }
         });
     }
 

@@ -2,7 +2,6 @@ package lamplighter.apps;
 
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.state.app.Definition;
@@ -16,11 +15,8 @@ final class Deployment {
     private final SlotApps slot;
     private final AppTenure tenure;
     private final AppUsage usage;
-    private final UnaryOperator<String> buildToTry;
+    private final Definition next;
     private final Consumer<Optional<DeployFailure>> outcome;
-
-    /** Pinned once its image has been fetched, so that its trial asks no registry. */
-    private Definition next;
 
     Deployment(
             BoxContext box,
@@ -28,14 +24,13 @@ final class Deployment {
             AppTenure tenure,
             AppUsage usage,
             Definition next,
-            UnaryOperator<String> buildToTry,
             Consumer<Optional<DeployFailure>> outcome) {
         this.box = box;
         this.slot = slot;
         this.tenure = tenure;
         this.usage = usage;
         this.next = next;
-        this.buildToTry = buildToTry;
+
         this.outcome = outcome;
     }
 
@@ -47,14 +42,13 @@ final class Deployment {
         } else if (preparer == null || next.image().isEmpty()) {
             changeOver();
         } else {
-            preparer.fetchForDeploy(
-                    tenure.app(), next, digest -> next = next.pinnedTo(buildToTry.apply(digest)), failure -> {
-                        if (failure.isPresent()) {
-                            end(failure.map(DeployFailure::ofBox));
-                        } else {
-                            changeOver();
-                        }
-                    });
+            preparer.fetchForDeploy(tenure.app(), next, failure -> {
+                if (failure.isPresent()) {
+                    end(failure.map(DeployFailure::ofBox));
+                } else {
+                    changeOver();
+                }
+            });
         }
     }
 

@@ -14,11 +14,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -280,22 +281,19 @@ public final class HostedApps implements Apps {
     }
 
     @Override
-    public void redefine(AppTenure app, Definition next, Runnable done) {
+    public void redefine(AppTenure app, NextRun next, Runnable done) {
         whileOpen(app.tenure(), slotApps -> slotApps.redefine(app, next, done));
     }
 
     @Override
-    public void deploy(
-            AppTenure app,
-            Definition next,
-            UnaryOperator<String> buildToTry,
-            Consumer<Optional<DeployFailure>> failure) {
-        whileOpen(app.tenure(), slotApps -> slotApps.deploy(app, next, buildToTry, failure));
+    public void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
+
+        whileOpen(app.tenure(), slotApps -> slotApps.deploy(app, next, failure));
     }
 
     @Override
-    public void findRun(AppTenure app, Consumer<Optional<Definition>> version) {
-        whileOpen(app.tenure(), slotApps -> version.accept(slotApps.running(app)));
+    public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+        traffic.execute(() -> host.starter().lookUpImage(app, definition, answer));
     }
 
     @Override

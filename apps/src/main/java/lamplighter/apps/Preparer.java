@@ -106,11 +106,10 @@ public final class Preparer {
     }
 
     /** Goes before any preparation, since somebody waits for it. An image that is at hand needs no turn at its registry. */
-    void fetchForDeploy(
-            AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+    void fetchForDeploy(AppRef app, Definition definition, Consumer<Optional<String>> ended) {
         Runnable fetch = () -> {
             fetching.add(definition.imageSource());
-            imageOnly.fetch(app, definition, resolved, failure -> {
+            imageOnly.fetch(app, definition, _ -> {}, failure -> {
                 fetched(definition);
                 ended.accept(failure);
             });

@@ -18,7 +18,7 @@ public final class RunTenure {
     private final AppTenure tenure;
     private final long firstGeneration;
     private final Signs signs;
-    private volatile Definition definition;
+    private final Definition definition;
     private AppTenure.@Nullable State known;
     private long commits;
 
@@ -72,11 +72,6 @@ public final class RunTenure {
     /** The version that this run is of. */
     public Definition definition() {
         return definition;
-    }
-
-    /** The digest of the image that the run was given. It is stored with the version, if that becomes ready. */
-    public void imageResolved(String digest) {
-        definition = definition.pinnedTo(digest);
     }
 
     /**

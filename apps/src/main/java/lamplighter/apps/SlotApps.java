@@ -13,10 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -190,7 +190,7 @@ final class SlotApps {
         }
     }
 
-    void redefine(AppTenure app, Definition next, Runnable done) {
+    void redefine(AppTenure app, NextRun next, Runnable done) {
         AppUsage usage = apps.get(app);
         if (usage == null || usage.app.redefine(next)) {
             done.run();
@@ -199,18 +199,11 @@ final class SlotApps {
         }
     }
 
-    Optional<Definition> running(AppTenure app) {
-        return Optional.ofNullable(apps.get(app)).flatMap(usage -> usage.app.running());
-    }
+    void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
 
-    void deploy(
-            AppTenure app,
-            Definition next,
-            UnaryOperator<String> buildToTry,
-            Consumer<Optional<DeployFailure>> failure) {
         if (!leaving && app.isOpen()) {
             AppUsage usage = usageOf(app);
-            usage.deploys.add(new Deployment(box, this, app, usage, next, buildToTry, failure));
+            usage.deploys.add(new Deployment(box, this, app, usage, next, failure));
             if (usage.deploys.size() == 1) {
                 usage.deploys.element().begin();
             }

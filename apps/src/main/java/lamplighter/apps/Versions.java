@@ -1,46 +1,87 @@
 package lamplighter.apps;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
-/** Says which definition an app's next run is of: the one on trial in a deploy, or else the one that its slot last gave. */
+/**
+ * Says which definition an app's next run is of: the one on trial in a deploy, or else the one that its slot last gave. If that one has
+ * never served and fails to start, its fallback is next. The slot hears of the failure only once the fallback has started here, since
+ * otherwise the fault may be this box's, or a database's (rule 20).
+ */
 final class Versions {
     private record Trial(Definition definition, Consumer<Optional<DeployFailure>> failure) {}
 
-    private Definition stored = Definition.NONE;
+    /** A version that did not start. */
+    record Setback(Definition failed, String cause) {}
+
+    private NextRun stored = NextRun.UNDEFINED;
 
     /** It may have come after the read for a start that still waits for its turn. */
-    private Definition told = Definition.NONE;
+    private NextRun told = NextRun.UNDEFINED;
 
-    /** It keeps the image on which a version has served, while the bucket lacks that digest. */
-    private Definition lastRun = Definition.NONE;
-
+    private @Nullable Setback setback;
     private volatile @Nullable Trial trial;
 
     Definition next() {
         if (trial != null) {
             return trial.definition();
         }
-        return lastRun.digest() != null && lastRun.pinnedTo(null).equals(settled()) ? lastRun : settled();
-    }
-
-    void served(Definition run) {
-        lastRun = run.version() == settled().version() ? run : lastRun;
+        return isFallingBack() ? requireNonNull(given().fallback()) : settled();
     }
 
     Definition settled() {
-        return told.version() > stored.version() ? told : stored;
+        return given().definition();
     }
 
-    void wasRead(Definition definition) {
-        stored = definition;
+    private NextRun given() {
+        return told.definition().version() > stored.definition().version() ? told : stored;
     }
 
-    void wasTold(Definition definition) {
-        told = definition.version() >= told.version() ? definition : told;
+    void wasRead(NextRun next) {
+        stored = next;
+    }
+
+    void wasTold(NextRun next) {
+        told = next.definition().version() >= told.definition().version() ? next : told;
+    }
+
+    /** A start of that version has failed by its own fault. Returns whether there is a fallback, which is then next. */
+    boolean fallBack(Definition failed, String cause) {
+        if (isFallingBack() || !hasFallback(failed)) {
+            return false;
+        }
+        setback = new Setback(failed, cause);
+        return true;
+    }
+
+    /** A start has failed, and no fallback follows. If it was the fallback's, the wanted version is next again, and its cause comes first. */
+    String endFallback(String cause) {
+        Setback first = setback;
+        setback = null;
+        return first == null ? cause : "%s; nor did the version before start: %s".formatted(first.cause(), cause);
+    }
+
+    /** A run has become ready, or finished its job. If it is a fallback's, returns the failure that this has confirmed. */
+    Optional<Setback> served(Definition run) {
+        Optional<Setback> confirmed = Optional.ofNullable(setback)
+                .filter(one -> run.version() < one.failed().version());
+        setback = null;
+        confirmed.ifPresent(_ -> leaveToNextRead());
+        return confirmed;
+    }
+
+    private boolean isFallingBack() {
+        return setback != null && hasFallback(setback.failed());
+    }
+
+    private boolean hasFallback(Definition version) {
+        return given().fallback() != null && settled().startsAs(version);
     }
 
     void tryOut(Definition definition, Consumer<Optional<DeployFailure>> failure) {
@@ -52,16 +93,19 @@ final class Versions {
         return trial != null;
     }
 
-    /** Does nothing if none is on trial. After a failure the next read decides, even if it gives an older version. */
+    /** Does nothing if none is on trial. */
     void endTrial(Optional<DeployFailure> failure) {
         Trial ended = trial;
         trial = null;
         if (ended != null) {
-            if (failure.isPresent()) {
-                stored = settled();
-                told = Definition.NONE;
-            }
+            failure.ifPresent(_ -> leaveToNextRead());
             ended.failure().accept(failure);
         }
+    }
+
+    /** After a failure the next read decides, even if it gives an older version. */
+    private void leaveToNextRead() {
+        stored = given();
+        told = NextRun.UNDEFINED;
     }
 }

@@ -1,7 +1,6 @@
 package lamplighter.apps;
 
 import static java.time.Duration.ofSeconds;
-import static java.util.function.UnaryOperator.identity;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +10,12 @@ import java.util.Optional;
 import lamplighter.apps.AppRun.Exit;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a box makes of an app's definition, and of changes to it. */
 class DefinedAppsTest {
@@ -24,72 +26,98 @@ class DefinedAppsTest {
     private final List<Optional<DeployFailure>> deploys = new ArrayList<>();
 
     @Test
-    void aTrialIsOfTheImageThatItsDeployFetched() {
-        box.apps.deploy(shop, definition(2, "image", "new"), identity(), deploys::add);
-        box.pass(5);
-
-        assertThat(shop.run().tenure.definition().digest()).isEqualTo("fetched");
-    }
-
-    @Test
-    void unlessThatWasRolledBack() {
-        box.apps.deploy(shop, definition(2, "image", "new"), tagged -> "not " + tagged, deploys::add);
-        box.pass(5);
-
-        assertThat(shop.run().tenure.definition().digest()).isEqualTo("not fetched");
-    }
-
-    @Test
-    void aVersionKeepsItsImageThoughTheBucketLacksTheDigest() {
-        shop.definition = definition(1, "image", "live");
+    void aVersionThatLacksItsDigestStartsOnlyOnceThatIsStoredAndIsNotLookedUpAgain() {
+        shop.definition = definition(1, "image", "broken").pinnedTo(null);
         shop.visitEvery(1);
-        box.pass(2);
-        shop.run().tenure.imageResolved("first");
-
-        shop.run().exit(Exit.CLEAN);
-        box.pass(5);
-
-        assertThat(box.runs).hasSize(2);
-        assertThat(shop.run().tenure.definition().digest()).isEqualTo("first");
-    }
-
-    @Test
-    void butNotAnImageOnWhichItNeverBecameReady() {
-        shop.definition = definition(1, "image", "live");
-        shop.startSleep = 5;
-        shop.visitEvery(1);
-        box.pass(2);
-        shop.run().tenure.imageResolved("crashes");
-
-        shop.run().exit(Exit.OTHER);
         box.pass(10);
+        assertThat(box.runs).isEmpty();
 
-        assertThat(box.runs).hasSize(2);
-        assertThat(shop.run().tenure.definition().digest()).isNull();
+        shop.unstoredPins.forEach(Runnable::run);
+        box.pass(30);
+
+        assertThat(box.runs)
+                .hasSizeGreaterThan(2)
+                .allMatch(run -> "fetched".equals(run.tenure.definition().digest()));
+        assertThat(box.fetched).hasSize(1);
     }
 
-    @Test
-    void aRunThatIsStillStartingMakesWayForADeployAsAReadyOneDoes() {
-        shop.definition = definition(1);
-        shop.startSleep = 5;
-        shop.visit();
-        box.pass(1);
-        List<Long> found = new ArrayList<>();
+    @ParameterizedTest
+    @CsvSource({"image, broken, it exited", "memory, 512GiB, it needs"})
+    void aVersionThatFailsItsFirstStartFailsNoVisitorAndBlamesNoBox(String key, String value, String cause) {
+        box.mebibytes = 4096;
+        shop.definition = definition(2, key, value);
+        shop.fallback = definition(1, "memory", "256MiB");
 
-        box.apps.findRun(shop, run -> run.ifPresent(version -> found.add(version.version())));
-        box.apps.deploy(shop, definition(3), identity(), deploys::add);
+        shop.visitEvery(0.5);
         box.pass(20);
 
-        assertThat(shop.versionsServed).containsExactly(3L);
-        assertThat(shop.versionsThatMadeWay).containsExactly(1L);
-        assertThat(found).as("for a deploy that moves the app").containsExactly(1L);
+        assertThat(shop.answers).containsOnly("200 from version 1").hasSizeGreaterThan(35);
+        assertThat(shop.versionsFailed).singleElement().asString().startsWith("2: " + cause);
+        assertThat(shop.complaints).allMatch("no room"::equals);
+        assertThat(box.troubles()).isEmpty();
+    }
+
+    @Test
+    void butIsNotBlamedWhileItsFallbackFailsToo() {
+        shop.definition = definition(2, "image", "broken");
+        shop.fallback = definition(1, "image", "broken");
+
+        shop.visitEvery(0.5);
+        box.pass(20);
+
+        assertThat(box.runs)
+                .extracting(run -> run.tenure.definition().version())
+                .startsWith(2L, 1L, 2L, 1L);
+        assertThat(shop.versionsFailed).isEmpty();
+        assertThat(shop.complaints)
+                .isNotEmpty()
+                .allMatch("it exited; nor did the version before start: it exited"::equals);
+    }
+
+    @Test
+    void norIfItsImageCannotBeFetched() {
+        shop.definition = definition(2, "image", "missing");
+        shop.fallback = definition(1);
+
+        shop.visitEvery(0.5);
+        box.pass(20);
+
+        assertThat(box.runs).isEmpty();
+        assertThat(shop.versionsFailed).isEmpty();
+    }
+
+    @Test
+    void aJobThatFailsIsNotDoneByAnOlderBuild() {
+        shop.definition = definition(2, "image", "broken", "schedule", "* * * * *");
+        shop.fallback = definition(1, "schedule", "* * * * *");
+
+        box.apps.wake(shop, Want.SCHEDULE, 1);
+        box.pass(20);
+
+        assertThat(box.runs)
+                .isNotEmpty()
+                .allMatch(run -> run.tenure.definition().version() == 2);
+    }
+
+    @Test
+    void aJobThatIsDoneHasServedAndPassesItsDeploy() {
+        shop.startSleep = 5;
+        box.apps.deploy(shop, definition(1, "schedule", "* * * * *"), deploys::add);
+        box.pass(1);
+
+        shop.run().exit(Exit.CLEAN);
+        box.pass(10);
+
+        assertThat(deploys).containsExactly(Optional.empty());
+        assertThat(shop.versionsServed).containsExactly(1L);
+        assertThat(box.runs).hasSize(1);
     }
 
     @Test
     void aDeployFetchesWhileTheOldVersionServesAndFailsNoRequest() {
         serveVersionOne();
 
-        box.apps.deploy(shop, definition(2, "image", "new"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2, "image", "new"), deploys::add);
         box.pass(1.9);
         assertThat(box.fetched).containsExactly("image of shop");
         assertThat(box.runs).hasSize(1);
@@ -105,7 +133,7 @@ class DefinedAppsTest {
     @Test
     void theDeployedVersionRunsEvenBeforeTheBucketHasIt() {
         serveVersionOne();
-        box.apps.deploy(shop, definition(2), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2), deploys::add);
         box.pass(5);
 
         box.apps.restart(shop, () -> {});
@@ -118,8 +146,8 @@ class DefinedAppsTest {
     void afterABrokenDeployTheOldVersionServesThoseWhoWaitedAndNobodyIsBlamed() {
         serveVersionOne();
 
-        box.apps.deploy(shop, definition(2, "image", "broken"), identity(), deploys::add);
-        box.apps.deploy(shop, definition(3, "image", "broken"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2, "image", "broken"), deploys::add);
+        box.apps.deploy(shop, definition(3, "image", "broken"), deploys::add);
         box.pass(20);
 
         assertThat(deploys).containsExactly(EXITED, EXITED);
@@ -132,8 +160,8 @@ class DefinedAppsTest {
     void aDeployThatCannotBeFetchedOrMayNotRunHereRestartsNothing() {
         serveVersionOne();
 
-        box.apps.deploy(shop, definition(2, "image", "missing"), identity(), deploys::add);
-        box.apps.deploy(shop, definition(3, "require.gpu", "yes"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2, "image", "missing"), deploys::add);
+        box.apps.deploy(shop, definition(3, "require.gpu", "yes"), deploys::add);
         box.pass(10);
 
         assertThat(deploys)
@@ -145,10 +173,10 @@ class DefinedAppsTest {
 
     @Test
     void aSleepingAppIsWokenToTryItsDeploy() {
-        box.apps.deploy(shop, definition(1, "image", "broken"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(1, "image", "broken"), deploys::add);
         box.pass(10);
         assertThat(box.awake()).isEmpty();
-        box.apps.deploy(shop, definition(2), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2), deploys::add);
         box.pass(1);
 
         assertThat(deploys).containsExactly(EXITED, Optional.empty());
@@ -157,7 +185,7 @@ class DefinedAppsTest {
     @Test
     void aTrialThatTheBoxCouldNotStartSaysNothingAgainstItsVersion() {
         shop.startSleep = 5;
-        box.apps.deploy(shop, definition(1), identity(), deploys::add);
+        box.apps.deploy(shop, definition(1), deploys::add);
         box.pass(1);
 
         shop.run().exit(AppRun.Exit.UNAVAILABLE);
@@ -171,7 +199,7 @@ class DefinedAppsTest {
         box.mebibytes = 4096;
         shop.definition = definition(1, "memory", "256MiB");
 
-        box.apps.deploy(shop, definition(2, "memory", "512GiB"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2, "memory", "512GiB"), deploys::add);
         box.pass(1);
         shop.visitEvery(0.5);
         box.pass(15);
@@ -192,7 +220,7 @@ class DefinedAppsTest {
         shop.visit();
         box.pass(5);
         shop.status = 503;
-        box.apps.deploy(shop, definition(2, "ready-path", "/never"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2, "ready-path", "/never"), deploys::add);
         box.pass(1);
         shop.size = 520;
         box.pass(2);
@@ -211,7 +239,7 @@ class DefinedAppsTest {
     @Test
     void aWakeThatComesDuringAFailedTrialIsStillOwed() {
         shop.definition = definition(1, "schedule", "0 * * * *");
-        box.apps.deploy(shop, definition(2, "image", "broken"), identity(), deploys::add);
+        box.apps.deploy(shop, definition(2, "image", "broken"), deploys::add);
         box.pass(2.5);
         assertThat(box.awake()).containsExactly("shop");
 
@@ -298,7 +326,8 @@ class DefinedAppsTest {
         serveVersionOne();
         var awakeWhenDone = new ArrayList<List<String>>();
 
-        box.apps.redefine(shop, definition(2, "pools", "north,west"), () -> awakeWhenDone.add(box.awake()));
+        box.apps.redefine(
+                shop, new NextRun(definition(2, "pools", "north,west"), null), () -> awakeWhenDone.add(box.awake()));
         box.pass(10);
 
         assertThat(awakeWhenDone).containsExactly(List.of());

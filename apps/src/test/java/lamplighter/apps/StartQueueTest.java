@@ -1,6 +1,5 @@
 package lamplighter.apps;
 
-import static java.util.function.UnaryOperator.identity;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,11 +80,11 @@ class StartQueueTest {
 
     @Test
     void deploysFromAHungRegistryDelayNoOthersDeployOrPreparation() {
-        apps(16).forEach(app -> box.apps.deploy(app, definition(1, "image", "hung.example/site"), identity(), _ -> {}));
+        apps(16).forEach(app -> box.apps.deploy(app, definition(1, "image", "hung.example/site"), _ -> {}));
         box.pass(5);
         assertThat(box.fetched).hasSize(8);
 
-        box.apps.deploy(box.app("shop"), definition(1, "image", "well.example/shop"), identity(), _ -> {});
+        box.apps.deploy(box.app("shop"), definition(1, "image", "well.example/shop"), _ -> {});
         box.apps.prepare(box.app("heir").app(), definition(1, "image", "well.example/heir"));
         box.pass(5);
 
@@ -164,7 +163,7 @@ class StartQueueTest {
         box.pass(3);
 
         assertThat(box.started()).containsExactly("absent");
-        assertThat(box.app("absent").run().tenure.definition().digest()).isEqualTo("fetched");
+        assertThat(box.app("absent").run().tenure.definition().digest()).isEqualTo("stored");
         assertThat(box.app("missing").answers).containsExactly("app-failed");
         assertThat(box.troubles()).containsExactly("it does not start: missing");
     }
@@ -176,7 +175,7 @@ class StartQueueTest {
         shop.visit();
         box.pass(1);
 
-        box.apps.deploy(shop, definition(2, "image", "well.example/shop"), identity(), _ -> {});
+        box.apps.deploy(shop, definition(2, "image", "well.example/shop"), _ -> {});
         box.pass(5);
 
         assertThat(shop.answers).containsExactly("200 from version 2");
@@ -198,11 +197,11 @@ class StartQueueTest {
     void aDeployOfAnImageOnDiskWaitsForNoOtherDeploysFetch() {
         TestApp shop = appWithItsImageOnDisk();
         for (TestApp app : apps(60)) {
-            box.apps.deploy(app, definition(1, "image", "hung.example/" + app.name), build -> build, _ -> {});
+            box.apps.deploy(app, definition(1, "image", "hung.example/" + app.name), _ -> {});
         }
         box.pass(20);
 
-        box.apps.deploy(shop, definition(2, "image", "hung.example/shop"), build -> build, _ -> {});
+        box.apps.deploy(shop, definition(2, "image", "hung.example/shop"), _ -> {});
         box.pass(5);
 
         assertThat(shop.versionsServed).containsExactly(2L);

@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -89,7 +90,9 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         public void fetch(
                 AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
-            resolved.accept("fetched");
+            if (definition.lacksDigest()) {
+                resolved.accept("fetched");
+            }
             fetching("image of ").run(app, definition, ended);
         }
 
@@ -112,7 +115,7 @@ final class TestBox implements Machine, Tenure, Gate {
         for (int i = 0; i < keys.length; i += 2) {
             all.put(keys[i], keys[i + 1]);
         }
-        return new Definition(version, all);
+        return new Definition(version, all).pinnedTo(List.of(keys).contains("image") ? "stored" : null);
     }
 
     TestApp app(String name) {
@@ -234,9 +237,14 @@ final class TestBox implements Machine, Tenure, Gate {
         final List<String> answers = new ArrayList<>();
         final List<String> complaints = new ArrayList<>();
         final List<Long> versionsServed = new ArrayList<>();
-        final List<Long> versionsThatMadeWay = new ArrayList<>();
+        final List<String> versionsFailed = new ArrayList<>();
+        final List<Runnable> unstoredPins = new ArrayList<>();
+
+        @Nullable
+        Definition fallback;
+
         Definition definition = Definition.NONE;
-        Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition));
+        Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition, fallback));
         double startCpu;
         double startSleep;
         long size = 10;
@@ -348,8 +356,18 @@ final class TestBox implements Machine, Tenure, Gate {
         public void started(long version) {}
 
         @Override
-        public void makesWay(Definition run) {
-            versionsThatMadeWay.add(run.version());
+        public void failed(Definition version, String cause) {
+            versionsFailed.add(version.version() + ": " + cause);
+            definition = requireNonNull(fallback);
+            fallback = null;
+        }
+
+        @Override
+        public void pin(Definition found, Consumer<Definition> stored) {
+            unstoredPins.add(() -> {
+                definition = found;
+                stored.accept(found);
+            });
         }
 
         @Override

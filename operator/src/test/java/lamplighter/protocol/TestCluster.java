@@ -35,6 +35,8 @@ import lamplighter.protocol.agent.Surroundings;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.Context;
@@ -43,6 +45,7 @@ import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.Signer;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
@@ -85,11 +88,12 @@ public final class TestCluster {
     /** What boxes were told that an app's next run is of. */
     public final List<Definition> redefined = new ArrayList<>();
 
-    /** What a box finds when it looks for an app's run. */
-    public CompletableFuture<Optional<Definition>> foundRun = CompletableFuture.completedFuture(Optional.empty());
-
     /** The digest that a deploy finds under any tag. */
-    public @Nullable String tagged;
+    public String tagged = "first";
+
+    public Duration lookupTakes = Duration.ofMillis(300);
+
+    public final List<Definition> lookedUp = new ArrayList<>();
 
     public Duration stopTakes = Duration.ZERO;
 
@@ -377,14 +381,18 @@ public final class TestCluster {
         }
 
         @Override
-        public void redefine(AppTenure app, Definition next, Runnable done) {
-            redefined.add(next);
+        public void redefine(AppTenure app, NextRun next, Runnable done) {
+            redefined.add(next.definition());
             done.run();
         }
 
         @Override
-        public void findRun(AppTenure app, Consumer<Optional<Definition>> version) {
-            var _ = foundRun.thenAccept(version);
+        public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+            lookedUp.add(definition);
+            ImageLookup result = definition.image().equals(Optional.of("unknown"))
+                    ? new ImageLookup.Missing("there is no such tag")
+                    : new ImageLookup.Found(tagged);
+            context.after(lookupTakes, () -> answer.accept(result));
         }
 
         @Override
@@ -399,21 +407,14 @@ public final class TestCluster {
         }
 
         @Override
-        public void deploy(
-                AppTenure app,
-                Definition next,
-                UnaryOperator<String> buildToTry,
-                Consumer<Optional<DeployFailure>> failure) {
+        public void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
+
             deployed.add(next);
             if (!canTryDeploys) {
                 context.after(deployTakes, () -> failure.accept(Optional.of(DeployFailure.ofBox("it lacks the key"))));
                 return;
             }
-            boolean isBroken =
-                    next.command().equals(Optional.of("broken")) || (next.digest() == null && "broken".equals(tagged));
-            if (tagged != null && next.digest() == null && !isBroken) {
-                app.served(next.pinnedTo(buildToTry.apply(tagged)));
-            }
+            boolean isBroken = next.command().equals(Optional.of("broken")) || "broken".equals(next.digest());
             context.after(
                     deployTakes,
                     () -> failure.accept(next.image()

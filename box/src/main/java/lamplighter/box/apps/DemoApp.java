@@ -99,7 +99,7 @@ public final class DemoApp implements AppRun {
     }
 
     private void serve(AdmittedRequest request, AppTenure.State state) {
-        if (stopped || !(state instanceof AppTenure.State.Known(byte[] stored, Definition _))) {
+        if (stopped || !(state instanceof AppTenure.State.Known(byte[] stored, Definition _, Definition _))) {
             request.fail(GATEWAY_TIMEOUT, "its count could not be read");
             return;
         }

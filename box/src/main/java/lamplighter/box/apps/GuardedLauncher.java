@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
@@ -26,6 +27,7 @@ import lamplighter.apps.RunUsage;
 import lamplighter.node.BootClock;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.secrets.SecretKeys;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -195,11 +197,6 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             }
 
             @Override
-            public void resolved(int run, String digest) {
-                tenure.imageResolved(digest);
-            }
-
-            @Override
             public void started(int run, String address) {
                 machine.started(run, guard.membersOf(run));
                 if (address.contains("@")) {
@@ -261,6 +258,18 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         } else {
             isAtHand.accept(true);
         }
+    }
+
+    @Override
+    public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+        var digest = new AtomicReference<@Nullable String>();
+        guard.lookUpTag(
+                newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()),
+                digest::set,
+                failure -> answer.accept(
+                        failure.isPresent()
+                                ? new ImageLookup.Missing(failure.get())
+                                : new ImageLookup.Found(digest.get())));
     }
 
     private static Definition onlyImageOf(Definition definition) {

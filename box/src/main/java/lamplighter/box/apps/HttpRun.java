@@ -17,8 +17,10 @@ import lamplighter.apps.AppRun;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.lease.Lease;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.RunListener;
@@ -74,6 +76,11 @@ public final class HttpRun implements AppRun, RunListener {
             @Override
             public boolean haveSameSecrets(AppId app, Definition one, Definition other) {
                 return launcher.haveSameSecrets(app, one, other);
+            }
+
+            @Override
+            public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+                launcher.lookUpImage(app, definition, answer);
             }
 
             @Override

@@ -7,7 +7,9 @@ import java.util.function.Consumer;
 import lamplighter.apps.AppRun;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.runner.run.RunListener;
 import lamplighter.runner.sockets.HeldSockets;
@@ -30,6 +32,11 @@ public interface Launcher {
     /** As {@link AppRun.Starter#haveSameSecrets}, on any thread. */
     default boolean haveSameSecrets(AppId app, Definition one, Definition other) {
         return false;
+    }
+
+    /** As {@link AppRun.Starter#lookUpImage}. */
+    default void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+        answer.accept(new ImageLookup.Found(null));
     }
 
     /** Whether what has just accepted a connection at the run's address is the run, and no other program. */

@@ -115,7 +115,7 @@ public final class Ownership {
         giveUpAtTheEnd(read, new AppTenure.State.Unavailable());
         if (read.completeOnTimeout(new AppTenure.State.Unavailable(), LONGEST_COMMIT.toMillis(), MILLISECONDS)
                         .join()
-                instanceof AppTenure.State.Known(byte[] bytes, Definition _)) {
+                instanceof AppTenure.State.Known(byte[] bytes, Definition _, Definition _)) {
             return Optional.ofNullable(bytes).map(byte[]::clone);
         }
         throw new IllegalStateException("the state of " + app() + " cannot be read from the bucket");

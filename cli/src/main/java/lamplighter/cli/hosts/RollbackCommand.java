@@ -3,14 +3,19 @@ package lamplighter.cli.hosts;
 import java.time.Duration;
 import lamplighter.node.Durations;
 import lamplighter.operator.apps.AppDefinitions;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "rollback",
-        description = "Deploys the last version of an app that served before its present one.",
+        description =
+                "Deploys the last version of an app that served before its present one, or the one that you name.",
         footer = "%nExample:%n  lamplighter apps rollback shop")
 final class RollbackCommand extends DefiningCommand {
+    @Option(names = "--to", paramLabel = "VERSION", description = "One of the kept versions that 'apps show' lists.")
+    private @Nullable Long to;
+
     @Option(
             names = "--timeout",
             paramLabel = "D",
@@ -20,6 +25,6 @@ final class RollbackCommand extends DefiningCommand {
 
     @Override
     protected int run() {
-        return define(definitions -> definitions.rollback(app, timeout), "Rolled %s back, as version %d.");
+        return define(definitions -> definitions.rollback(app, to, timeout), "Rolled %s back, as version %d.");
     }
 }

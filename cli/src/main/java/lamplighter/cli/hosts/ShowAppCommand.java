@@ -1,5 +1,7 @@
 package lamplighter.cli.hosts;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import lamplighter.cli.common.Table;
@@ -47,8 +49,19 @@ final class ShowAppCommand extends AppCommand {
         if (current.digest() != null) {
             table.row("Image digest", current.digest());
         }
+        if (versions.failure() != null) {
+            table.row(
+                    "Runs instead",
+                    "version %d, since this one failed to start: %s"
+                            .formatted(versions.next().version(), versions.failure()));
+        }
         if (versions.earlier() != null) {
             table.row("Rolls back to", "version " + versions.earlier().version());
+            table.row(
+                    "Kept versions",
+                    versions.kept().stream()
+                            .map(kept -> Long.toString(kept.version()))
+                            .collect(joining(", ")));
         }
         if (versions.deploying() != null) {
             table.row(

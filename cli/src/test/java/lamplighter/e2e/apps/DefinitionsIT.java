@@ -75,9 +75,17 @@ class DefinitionsIT {
             assertThat(cluster.run("apps", "deploy", "shop", "env.MORE=1").err())
                     .contains("has yet to serve");
             assertThat(release(edge)).isEqualTo("four");
-            assertThat(cluster.run("apps", "deploy", "shop").err()).contains("takes back");
+            assertThat(cluster.run("apps", "deploy", "shop").err()).contains("runs instead");
             cluster.ok("apps", "restart", "shop");
             assertThat(release(edge)).isEqualTo("four");
+
+            shown = cluster.json("apps", "show", "shop");
+            assertThat(shown.at("/definition/env.RELEASE").asText()).isEqualTo("five");
+            assertThat(shown.at("/fallback/cause").asText()).contains("status 7");
+
+            assertThat(cluster.run("apps", "rollback", "shop", "--to=3").err()).contains("has not served");
+            cluster.ok("apps", "rollback", "shop", "--to=2");
+            assertThat(release(edge)).isEqualTo("two");
 
             assertNoneFailed(visitors);
             assertRanOneAtATime(probe);

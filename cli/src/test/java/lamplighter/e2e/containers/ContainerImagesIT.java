@@ -83,6 +83,31 @@ class ContainerImagesIT {
     }
 
     @Test
+    void aTagIsLookedUpWhenItIsNamedAndNoStartAsksAgain() throws IOException {
+        try (var cluster = Cluster.start(dir);
+                var registry = new Registry(dir)) {
+            String image = "image=" + registry.address() + "/site:live";
+            Daemon edge = cluster.edge("e");
+            Daemon box = cluster.box("a", "--app-runtime=runc");
+            cluster.awaitSettled(1);
+            assertThat(cluster.run("apps", "create", "shop", image).err())
+                    .contains("was not created", "manifest unknown");
+
+            registry.push("shell", "site:live");
+            cluster.ok("apps", "create", "shop", image);
+            cluster.ok("apps", "create", "needy", image, "command=busybox false");
+            cluster.ok("hosts", "add", "--app=shop", "shop.example");
+            assertThat(box.log()).doesNotContain("fetching the image");
+            registry.push("static", "site:live");
+            assertThat(page(edge, "shop")).isEqualTo("A shell.");
+
+            registry.signal("STOP");
+            cluster.ok("apps", "set", "needy", "always-on=on");
+            await().atMost(Cluster.PATIENCE).until(() -> box.log().split("app needy failed.*status 1", -1).length > 2);
+        }
+    }
+
+    @Test
     void aLayoutOfZstdIsFetchedAgainAfterALossOfPowerAndIsRefusedWhileItsDigestIsGone() throws IOException {
         String pack = """
                 cd "$1"
@@ -301,7 +326,12 @@ class ContainerImagesIT {
             Daemon box =
                     cluster.box("a", "--app-runtime=runc", "--app-image=oci:" + layout + ":shell", "--max-awake=1");
             TestImages.addApps(cluster, dir, List.of("shop", "stuck"));
-            cluster.ok("apps", "set", "stuck", "image=" + registry.address() + "/stuck", "always-on=on");
+            cluster.ok(
+                    "apps",
+                    "set",
+                    "stuck",
+                    "image=" + registry.address() + "/stuck@sha256:" + "0".repeat(64),
+                    "always-on=on");
             await().atMost(Cluster.PATIENCE).until(() -> isFetching(box));
 
             assertThat(page(edge, "shop")).isEqualTo("A shell.");

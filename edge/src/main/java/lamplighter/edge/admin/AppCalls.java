@@ -84,7 +84,8 @@ final class AppCalls {
     private static Operation rollback(Arguments given) {
         String app = given.app();
         Duration timeout = given.timeout(AppDefinitions.USUAL_DEPLOY_LIMIT);
-        return operator -> operator.definitions().rollback(app, timeout).thenApply(AppJson::defined);
+        Long to = given.version("to");
+        return operator -> operator.definitions().rollback(app, to, timeout).thenApply(AppJson::defined);
     }
 
     private static Operation restart(Arguments given) {

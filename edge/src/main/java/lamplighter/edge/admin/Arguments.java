@@ -100,6 +100,13 @@ final class Arguments {
         return text == null ? null : Profile.checkName("box", text);
     }
 
+    /** A parameter that names a version of an app. */
+    @Nullable
+    Long version(String name) {
+        String text = query(name);
+        return text == null ? null : Long.valueOf(Parsing.wholeNumber(name, text, 0, Integer.MAX_VALUE));
+    }
+
     boolean isOn(String name) {
         String text = requireNonNullElse(query(name), "false");
         if (!text.matches("true|false")) {

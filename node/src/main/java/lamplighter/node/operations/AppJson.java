@@ -15,6 +15,7 @@ import lamplighter.operator.apps.AppMove;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.status.AppReport;
 import lamplighter.operator.status.Traffic;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Versions;
@@ -42,7 +43,7 @@ public final class AppJson {
         report.hosts().stream().map(HostRow::name).forEach(json.putArray("hostnames")::add);
         byte[] state = report.state().bytes();
         json.put("state_bytes", state == null ? null : state.length);
-        return ownership(versions(json, report.versions()), report);
+        return ownership(versions(json, app.ref(), report.versions()), report);
     }
 
     public static ObjectNode hostname(String hostname, AppReport report) {
@@ -63,6 +64,7 @@ public final class AppJson {
                 instance.objectNode()
                         .put("app", defined.app().name())
                         .put("id", defined.app().id().text()),
+                defined.app(),
                 defined.versions());
     }
 
@@ -129,8 +131,9 @@ public final class AppJson {
         return json;
     }
 
-    private static ObjectNode versions(ObjectNode json, Versions versions) {
-        json.put("version", versions.current().version());
+    private static ObjectNode versions(ObjectNode json, AppRef app, Versions versions) {
+        json.put("etag", AppDefinitions.tagOf(app, versions))
+                .put("version", versions.current().version());
         shown(versions.current()).forEach(json.putObject("definition")::put);
         json.put("image_digest", versions.current().digest())
                 .put("served", versions.status() == Versions.Status.SERVED)
@@ -142,6 +145,10 @@ public final class AppJson {
                         versions.deploying() == null
                                 ? null
                                 : versions.deploying().definition().version());
+        versions.kept().stream().map(Definition::version).forEach(json.putArray("kept_versions")::add);
+        if (versions.failure() != null) {
+            json.putObject("fallback").put("version", versions.next().version()).put("cause", versions.failure());
+        }
         versions.failedDeploy()
                 .ifPresent(failed -> json.putObject("failed_deploy")
                         .put("version", failed.version())

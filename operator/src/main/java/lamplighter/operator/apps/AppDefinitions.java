@@ -14,6 +14,7 @@ import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
@@ -25,6 +26,7 @@ import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every change to an app's definition. Call it on the protocol thread. Changes go from key to value, with secrets in the clear, and an
@@ -80,6 +82,7 @@ public final class AppDefinitions {
                                     app.ref(),
                                     DefinitionChange.Kind.CREATE,
                                     definition.keys(),
+                                    null,
                                     Order.USUAL_LIMIT)
                             .runFrom(read)
                             .thenCompose(defined -> isOurs
@@ -91,21 +94,31 @@ public final class AppDefinitions {
 
     /** Completes once the app's next run will be of the new version, and no run is left where that does not allow one. */
     public CompletableFuture<Defined> set(String name, Map<String, String> keys) {
-        return change(name, DefinitionChange.Kind.SET, keys, Order.USUAL_LIMIT);
+        return change(name, DefinitionChange.Kind.SET, keys, null, Order.USUAL_LIMIT);
     }
 
     /** Completes once a run of the new version is ready, even if the app was asleep. If it fails, the version before it stays. */
     public CompletableFuture<Defined> deploy(String name, Map<String, String> keys, Duration limit) {
-        return change(name, DefinitionChange.Kind.DEPLOY, keys, limit);
+        return change(name, DefinitionChange.Kind.DEPLOY, keys, null, limit);
     }
 
     /** Deploys, as a new version, the last one before the present one to have served. A repeat deploys the same again. */
     public CompletableFuture<Defined> rollback(String name, Duration limit) {
-        return change(name, DefinitionChange.Kind.ROLLBACK, Map.of(), limit);
+        return rollback(name, null, limit);
+    }
+
+    /** @param to one of the {@linkplain Versions#kept kept versions} to deploy instead, or null */
+    public CompletableFuture<Defined> rollback(String name, @Nullable Long to, Duration limit) {
+        return change(name, DefinitionChange.Kind.ROLLBACK, Map.of(), to, limit);
+    }
+
+    /** What a precondition on the app's definition names. */
+    public static String tagOf(AppRef app, Versions versions) {
+        return Conditions.tag(app.id().text(), versions.lastAsked());
     }
 
     private CompletableFuture<Defined> change(
-            String name, DefinitionChange.Kind kind, Map<String, String> keys, Duration limit) {
+            String name, DefinitionChange.Kind kind, Map<String, String> keys, @Nullable Long target, Duration limit) {
         AppRegistry registry = changes.registryOf(name);
         return checked(keys).thenCompose(_ -> registry.read()).thenCompose(read -> {
             AppRow app = read.app();
@@ -115,7 +128,14 @@ public final class AppDefinitions {
                 throw OperatorException.conflict(AppRegistry.unfinished(app));
             }
             return new DefinitionChange(
-                            context, changes, registry, app.ref(), kind, sealed(keys, read.roster(), app.id()), limit)
+                            context,
+                            changes,
+                            registry,
+                            app.ref(),
+                            kind,
+                            sealed(keys, read.roster(), app.id()),
+                            target,
+                            limit)
                     .runFrom(read);
         });
     }

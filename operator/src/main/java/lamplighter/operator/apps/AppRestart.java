@@ -1,7 +1,6 @@
 package lamplighter.operator.apps;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.Meanwhile;
@@ -12,7 +11,6 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppRef;
-import lamplighter.protocol.state.binding.DefinitionEdit.Served;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
 
@@ -21,7 +19,6 @@ import lamplighter.protocol.state.catalog.AppRow;
  * the other apps of its slot keep running.
  */
 public final class AppRestart {
-    private static final Duration PAUSE = Duration.ofMillis(250);
 
     private AppRestart() {}
 
@@ -41,7 +38,6 @@ public final class AppRestart {
                                         .thenApply(_ -> Optional.ofNullable(placed.box())))));
     }
 
-    /** The order calls off the return of a run that made way for a deploy, since there may be no owner to do so. */
     private static CompletableFuture<Void> restart(Context context, HostChanges changes, AppRef app, Duration limit) {
         return changes.registryOf(app.name())
                 .read()
@@ -51,18 +47,13 @@ public final class AppRestart {
                         throw OperatorException.notFound("app %s was deleted while this ran".formatted(app));
                     }
                     var order = new Order.Restart(app.id(), context.uniqueId());
-                    return changes.orders().giveWith(row, read.catalog(), order, limit, (binding, state, catalog) -> {
-                        if (state.versions().returning() == null) {
-                            return Optional.of(List.of());
-                        }
-                        return DefinitionChange.mayHaveMoved(app, catalog, binding)
-                                ? Optional.empty()
-                                : Optional.of(List.of(
-                                        Served.returned(app, state.versions().next())));
-                    });
+                    return changes.orders()
+                            .give(
+                                    row.slot(),
+                                    order,
+                                    limit,
+                                    () -> changes.orders().isIn(app, row.slot()));
                 })
-                .thenCompose(answered -> answered.isPresent()
-                        ? Futures.done()
-                        : Futures.sleep(context, PAUSE).thenCompose(_ -> restart(context, changes, app, limit)));
+                .thenCompose(answered -> answered.isPresent() ? Futures.done() : restart(context, changes, app, limit));
     }
 }

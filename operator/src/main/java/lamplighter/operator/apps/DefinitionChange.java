@@ -2,18 +2,26 @@ package lamplighter.operator.apps;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import lamplighter.operator.ConditionCheck;
+import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Orders;
 import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.kernel.calls.Backoff;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -28,11 +36,15 @@ import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One command's change to one app's definition. Each attempt works out the next version from the binding that it then writes over, so no
  * other change is lost. Its {@link Intent} says whether it has been made already, or must not be any more.
+ *
+ * <p>The command stores a version itself only if that needs nothing of a box. To deploy one, or to look up its image's tag, is an order
+ * to the app's owner, whose answer stores the version.
  */
 final class DefinitionChange {
     enum Kind {
@@ -55,6 +67,9 @@ final class DefinitionChange {
     private final LocalTick began;
     private final String request;
 
+    /** The version that a rollback names. */
+    private final @Nullable Long target;
+
     /** Fixed by the first read. */
     private @Nullable Intent intent;
 
@@ -65,7 +80,7 @@ final class DefinitionChange {
     private Versions draftedOn = Versions.NONE;
     private long versionDrafted;
     private boolean hasSteered;
-    private boolean movedARun;
+    private boolean looksUp;
     private boolean askedForCopies;
     private int pauses;
     private @Nullable LocalTick waitingSince;
@@ -77,6 +92,7 @@ final class DefinitionChange {
             AppRef app,
             Kind kind,
             SortedMap<String, String> keys,
+            @Nullable Long target,
             Duration limit) {
         this.context = context;
         this.changes = changes;
@@ -84,10 +100,11 @@ final class DefinitionChange {
         this.app = app;
         this.kind = kind;
         this.keys = keys;
+        this.target = target;
         this.limit = limit;
         began = context.now();
         // Of two that create an app alike, only one may be told that it is theirs.
-        request = kind == Kind.CREATE ? context.uniqueId() : Intent.requestFor(kind, keys);
+        request = kind == Kind.CREATE ? context.uniqueId() : Intent.requestFor(kind, arguments());
     }
 
     static OperatorException taken(String name) {
@@ -108,7 +125,13 @@ final class DefinitionChange {
 
     CompletableFuture<AppDefinitions.Defined> runFrom(AppRegistry.Read read) {
         AppRow row = rowIn(read);
-        Order order = deploys()
+        looksUp = !deploys() && asksForLookup(read.roster());
+        if (looksUp) {
+            FormatCheck.requireNewest(read.roster(), "setting an image by its tag with no deploy");
+        } else if (requestId() != null) {
+            FormatCheck.requireNewest(read.roster(), "a request id");
+        }
+        Order order = isForItsBox()
                 ? new Order.Deploy(app, row.offset(), context.uniqueId())
                 : new Order.Define(app.id(), context.uniqueId());
         Orders orders = changes.orders();
@@ -140,57 +163,102 @@ final class DefinitionChange {
             askedForCopies = true;
             return after(() -> changes.orders().stateOf(app.id(), binding));
         }
-        intent = intent == null ? new Intent(kind, keys, request, versions) : intent;
+        intent = intent == null ? new Intent(kind, keys, request, requestId(), versions) : intent;
         draftedOn = versions;
         versionDrafted = 0;
-        if (outcomeIn(versions).isPresent() || (kind == Kind.CREATE && versions.latest() > 0)) {
-            ended = deploys() ? versions : null;
-            return deploys() ? after(Futures::done) : Optional.of(List.of());
+        if (outcomeIn(versions).isPresent()
+                || (kind == Kind.CREATE && versions.current().version() > 0)) {
+            ended = isForItsBox() ? versions : null;
+            return isForItsBox() ? after(Futures::done) : Optional.of(List.of());
+        } else if (kind != Kind.CREATE
+                && !intent.isLastIn(versions)
+                && !conditions().admit(AppDefinitions.tagOf(app, versions))) {
+            return refuse(versions, ConditionCheck.failed("app %s has changed since it was read".formatted(app)));
         } else if (versions.deploying() != null) {
             return waitWhile("another deploy is under way", limit);
         }
         Optional<String> overtaken = versions.mayRun() ? intent.overtakenIn(versions) : Optional.empty();
         if (overtaken.isPresent()) {
-            return after(() -> steerBack(versions.current().constraint()).thenRun(() -> {
-                throw OperatorException.conflict(
-                        "app %1$s was left alone, since %2$s; see 'lamplighter apps show %1$s', and repeat the command if you still mean it"
-                                .formatted(app, overtaken.get()));
-            }));
+            return refuse(
+                    versions,
+                    OperatorException.conflict(
+                            "app %1$s was left alone, since %2$s; see 'lamplighter apps show %1$s', and repeat the command if you still mean it"
+                                    .formatted(app, overtaken.get())));
         }
         Definition next = next(state);
         // An interrupted command may have left the app in a slot of another class, whatever its keys say.
-        boolean needsItsPlace = deploys()
+        boolean needsItsPlace = isForItsBox()
                 || (kind == Kind.SET
                         && !next.constraint().equals(versions.current().constraint()));
-        if (kind == Kind.SET && versions.mayRun() && versions.takeBack().isEmpty() && next.runsAs(versions.current())) {
+        if (kind == Kind.SET && !looksUp && intent.id() == null && versions.hasAsCurrent(next)) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
             return after(() -> state.isDefined() ? registry.markDefined(app) : storeEmptyRecord(read));
         } else if (needsItsPlace && !isSteered(read, next.constraint())) {
             hasSteered = true;
-            boolean mayEndAnOlderRun = deploys() && versions.status() == Versions.Status.UNTRIED;
-            movedARun |= mayEndAnOlderRun;
-            return after(() ->
-                    (mayEndAnOlderRun ? tellOfMove(true) : Futures.done()).thenCompose(_ -> steer(next.constraint())));
-        } else if (deploys() && binding.holder(read.roster()) == null) {
-            return waitWhile("no box has its slot", Order.USUAL_LIMIT);
+            return after(() -> steer(next.constraint()));
+        } else if (isForItsBox() && binding.holder(read.roster()) == null) {
+            return waitWhile(
+                    looksUp ? "no box has its slot, and only a box can look up a tag" : "no box has its slot",
+                    Order.USUAL_LIMIT);
         } else if (needsItsPlace && !new Placed(binding, read.roster()).suitsItsClass()) {
             return waitWhile("its slot has not reached a box that it may use", limit);
         }
         versionDrafted = next.version();
         waitingSince = null;
-        Versions.Attempt attempt = intent.attempt(next);
-        return Optional.of(
-                switch (kind) {
-                    case CREATE -> List.of(new DefinitionEdit.Replace(app, Versions.AWAITED.set(attempt)));
-                    case SET -> List.of(new DefinitionEdit.SetNext(app, attempt));
-                    case DEPLOY, ROLLBACK -> List.of(new DefinitionEdit.BeginDeploy(app, attempt));
-                });
+        var attempt = new Versions.Attempt(
+                request,
+                next,
+                kind == Kind.ROLLBACK && target == null,
+                looksUp,
+                read.roster().format() == Format.NEWEST,
+                intent.id());
+        DefinitionEdit edit =
+                isForItsBox() ? new DefinitionEdit.BeginDeploy(app, attempt) : new DefinitionEdit.SetNext(app, attempt);
+        return Optional.of(List.of(
+                kind == Kind.CREATE && versions.status() != Versions.Status.AWAITED
+                        ? new DefinitionEdit.Replace(app, edit.applyTo(Versions.AWAITED))
+                        : edit));
+    }
+
+    /** An app may be created before any box that it may use runs, or before format 4. It then gets its digest before its first start. */
+    private boolean asksForLookup(Roster roster) {
+        Definition given = Definition.NONE.with(0, keys);
+        return given.lacksDigest()
+                && (kind == Kind.SET
+                        || (roster.format() == Format.NEWEST && Placed.hasBoxFor(roster, given.constraint())));
+    }
+
+    private SortedMap<String, String> arguments() {
+        return target == null ? keys : new TreeMap<>(Map.of("to", target.toString()));
+    }
+
+    private Conditions conditions() {
+        return context.sender().conditions();
+    }
+
+    /** The catalog checks the conditions of a new app. */
+    private @Nullable RequestId requestId() {
+        return kind == Kind.CREATE
+                ? null
+                : conditions()
+                        .request(kind.name(), app.name(), DefinitionKeys.withSecretsHidden(arguments()))
+                        .orElse(null);
+    }
+
+    /** It may have moved the app already. A deploy that is under way puts the app where it belongs in the end. */
+    private Optional<List<DefinitionEdit>> refuse(Versions versions, OperatorException why) {
+        return after(() -> (versions.deploying() == null
+                        ? steerBack(versions.current().constraint())
+                        : Futures.done())
+                .thenRun(() -> {
+                    throw why;
+                }));
     }
 
     /** Comes before the row's mark. A recovery takes a marked app with no record for one that has lost its definition. */
     private CompletableFuture<?> storeEmptyRecord(AppRegistry.Read read) {
-        var nothing = new DefinitionEdit.SetNext(app, new Versions.Attempt("", Definition.NONE, false, null));
+        var nothing = new DefinitionEdit.SetNext(app, new Versions.Attempt("", Definition.NONE));
         return changes.orders()
                 .giveWith(
                         rowIn(read),
@@ -202,7 +270,7 @@ final class DefinitionChange {
                                 : Optional.of(List.of(nothing)));
     }
 
-    static boolean mayHaveMoved(AppRef app, long catalog, Binding binding) {
+    private static boolean mayHaveMoved(AppRef app, long catalog, Binding binding) {
         return binding.fenceOf(app.id()) > catalog
                 || binding.orders().stream()
                         .anyMatch(order -> order instanceof Order.Adopt adopt
@@ -222,15 +290,30 @@ final class DefinitionChange {
         }
         long version = versions.latest() + 1;
         if (kind == Kind.ROLLBACK) {
-            Definition target = versions.earlier();
-            if (target == null) {
-                throw OperatorException.conflict("no earlier version of app %s has served".formatted(app));
-            }
-            return new Definition(version, target.keys(), target.digest());
+            Definition back = targetIn(versions);
+            return new Definition(version, back.keys(), back.digest());
         }
         Definition next = versions.current().with(version, keys);
         refusing(() -> DefinitionKeys.checkWhole(next));
-        return kind == Kind.DEPLOY && keys.isEmpty() ? next.pinnedTo(null) : next;
+        return next;
+    }
+
+    private Definition targetIn(Versions versions) {
+        if (target == null) {
+            return Optional.ofNullable(versions.earlier())
+                    .orElseThrow(
+                            () -> OperatorException.conflict("no earlier version of app %s has served".formatted(app)));
+        }
+        List<Long> numbers = versions.kept().stream().map(Definition::version).toList();
+        if (!numbers.contains(target)) {
+            throw OperatorException.conflict(
+                    "version %d of app %s has not served, or is no longer kept; it can go back to %s"
+                            .formatted(
+                                    target,
+                                    app,
+                                    numbers.isEmpty() ? "none" : Joiner.on(", ").join(numbers)));
+        }
+        return versions.kept().get(numbers.indexOf(target));
     }
 
     /** An order also vanishes with a binding that is lost and written back, so only the log says that its edit was made. */
@@ -238,7 +321,7 @@ final class DefinitionChange {
         boolean isPastTheLog = versions.mayHaveForgotten(versionDrafted);
         if (versionDrafted == 0) {
             ended = ended == null ? draftedOn : ended; // The app may have left this slot since.
-        } else if (outcomeIn(versions).isPresent() || (!deploys() && isPastTheLog)) {
+        } else if (outcomeIn(versions).isPresent() || (!isForItsBox() && isPastTheLog)) {
             ended = versions;
         } else if (isPastTheLog) {
             throw OperatorException.unavailable(
@@ -253,39 +336,58 @@ final class DefinitionChange {
 
     private CompletableFuture<AppDefinitions.Defined> finish(Versions versions) {
         Optional<Versions.Outcome> outcome = outcomeIn(versions);
-        return (kind == Kind.CREATE
-                        ? registry.markDefined(app)
-                        : steerBack(versions.current().constraint()))
-                .thenApply(_ -> {
-                    if (kind == Kind.CREATE && outcome.isEmpty()) {
+        Optional<Versions.Outcome> failed = outcome.filter(last -> last.ending() != Versions.Ending.APPLIED);
+        CompletableFuture<?> tidied = kind != Kind.CREATE
+                ? steerBack(versions.current().constraint())
+                : versions.mayRun() || failed.isEmpty() ? finishCreation() : registry.abandon(app);
+        return tidied.thenCompose(_ -> {
+                    if (failed.isPresent()) {
+                        throw new OperatorException(OperatorException.Kind.FAILED, reportOf(failed.get(), versions));
+                    } else if (kind == Kind.CREATE && outcome.isEmpty()) {
                         throw taken(app.name());
                     }
-                    outcome.filter(last -> last.ending() != Versions.Ending.APPLIED)
-                            .ifPresent(last -> {
-                                throw new OperatorException(
-                                        OperatorException.Kind.FAILED,
-                                        "version %d of app %s did not become ready, and %s: %s"
-                                                .formatted(
-                                                        last.version(),
-                                                        app,
-                                                        whatStays(versions, last),
-                                                        last.ending() == Versions.Ending.DIED
-                                                                ? "two boxes died while it was being tried"
-                                                                : last.cause()));
-                            });
-                    return new AppDefinitions.Defined(app, versions);
-                });
+                    return looksUp && kind == Kind.SET ? confirmWithItsBox() : Futures.done();
+                })
+                .thenApply(_ -> new AppDefinitions.Defined(app, versions));
     }
 
-    private static String whatStays(Versions versions, Versions.Outcome failed) {
-        long version = versions.current().version();
-        if (versions.status() == Versions.Status.UNTRIED) {
-            return "version %d, which has yet to serve, stays for its next run".formatted(version);
-        }
-        return (version > failed.version()
-                        ? "version %d takes back what 'apps set' stored, so the next deploy needs keys or a new set"
-                        : "version %d stays")
-                .formatted(version);
+    /** A rival whose own image was missing may have abandoned the app. */
+    private CompletableFuture<?> finishCreation() {
+        return registry.markDefined(app).thenAccept(exists -> {
+            if (!exists) {
+                throw deleted();
+            }
+        });
+    }
+
+    /** The bucket has a box's write a moment before that box knows, and meanwhile it may start the version before. */
+    private CompletableFuture<Void> confirmWithItsBox() {
+        var order = new Order.Define(app.id(), context.uniqueId());
+        return registry.read()
+                .thenCompose(read -> changes.orders().give(rowIn(read).slot(), order, Order.USUAL_LIMIT))
+                .thenRun(() -> {});
+    }
+
+    private String reportOf(Versions.Outcome failed, Versions versions) {
+        String cause =
+                failed.ending() == Versions.Ending.DIED ? "two boxes died while it was being tried" : failed.cause();
+        long next = versions.next().version();
+        return switch (kind) {
+            case CREATE -> "app %s was not created: %s".formatted(app, cause);
+            case SET -> "app %s was not changed: %s".formatted(app, cause);
+            case DEPLOY, ROLLBACK ->
+                "version %d of app %s did not become ready, and %s: %s"
+                        .formatted(
+                                failed.version(),
+                                app,
+                                (versions.failure() != null
+                                                ? "version %d runs instead"
+                                                : versions.status() == Versions.Status.UNTRIED
+                                                        ? "version %d, which has yet to serve, stays for its next run"
+                                                        : "version %d stays")
+                                        .formatted(next),
+                                cause);
+        };
     }
 
     /** The slot's class may not be what was stored in the end: a deploy has failed, or another command has had a say. */
@@ -293,17 +395,7 @@ final class DefinitionChange {
         if (!hasSteered && keys.keySet().stream().noneMatch(DefinitionKeys::places)) {
             return Futures.done();
         }
-        return registry.read()
-                .thenCompose(read -> isSteered(read, stored) ? Futures.done() : steer(stored))
-                .thenCompose(_ -> movedARun ? tellOfMove(false) : Futures.done());
-    }
-
-    /** Only the app's box knows whether it has a run, which is to come back if the deploy fails. */
-    private CompletableFuture<Void> tellOfMove(boolean begins) {
-        var order = new Order.Define(app.id(), context.uniqueId(), begins);
-        return registry.read()
-                .thenCompose(read -> changes.orders().give(rowIn(read).slot(), order, Order.USUAL_LIMIT))
-                .thenRun(() -> {});
+        return registry.read().thenCompose(read -> isSteered(read, stored) ? Futures.done() : steer(stored));
     }
 
     private boolean isSteered(AppRegistry.Read read, Constraint constraint) {
@@ -347,9 +439,17 @@ final class DefinitionChange {
     private AppRow rowIn(AppRegistry.Read read) {
         AppRow row = read.app();
         if (row == null || !row.id().equals(app.id())) {
-            throw OperatorException.notFound("app %s was deleted while this ran".formatted(app));
+            throw deleted();
         }
         return row;
+    }
+
+    private OperatorException deleted() {
+        return OperatorException.notFound("app %s was deleted while this ran".formatted(app));
+    }
+
+    private boolean isForItsBox() {
+        return deploys() || looksUp;
     }
 
     private boolean deploys() {

@@ -2,23 +2,34 @@ package lamplighter.operator.apps;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.apps.DefinitionChange.Kind;
-import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.app.Versions.Ending;
 import lamplighter.protocol.state.app.Versions.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one command means, given the app's versions as it first read them (rule 21). It finds its own outcome, or that of a repeat, in
  * the app's log, so nothing is done twice. Where it cannot tell that it still means the same, it is overtaken, and changes nothing.
  *
  * @param keys with secrets sealed, which makes them differ from one call to its repeat
- * @param request what the log knows it by
+ * @param request what the log knows it by, and {@code id} what its caller does. With an id, nothing is guessed from equal requests.
  */
-record Intent(Kind kind, SortedMap<String, String> keys, String request, Versions first) {
+record Intent(
+        Kind kind,
+        SortedMap<String, String> keys,
+        String request,
+        @Nullable RequestId id,
+        Versions first) {
     /** A version that is there when two boxes die may be why they did. */
     private static final int MOST_DEATHS = 2;
 
@@ -28,40 +39,54 @@ record Intent(Kind kind, SortedMap<String, String> keys, String request, Version
         return shape.equals(keys) ? digest(kind, keys) : digest(kind, shape) + "." + digest(kind, keys);
     }
 
+    /** The same in every release. */
     private static String digest(Kind kind, Map<String, String> keys) {
-        return Versions.Attempt.requestFor(kind.name(), keys);
+        return Long.toHexString(
+                UUID.nameUUIDFromBytes(Json.encode(List.of(kind.name(), keys))).getLeastSignificantBits());
     }
 
-    Versions.Attempt attempt(Definition next) {
-        return new Versions.Attempt(request, next, kind == Kind.ROLLBACK, List.copyOf(keys.keySet()));
-    }
-
-    /** How this change ended for good, unless it has not. */
+    /** How this change ended for good, unless it has not. Fails if its id was used for another change. */
     Optional<Outcome> outcomeIn(Versions versions) {
+        if (id != null && !ConditionCheck.isRepeat(id, idsIn(versions))) {
+            return Optional.empty();
+        }
         int deaths = 0;
         for (Outcome outcome : versions.log()) {
-            boolean isFinal = outcome.version() > since()
-                    && outcome.request().equals(request)
+            boolean isFinal = isOwn(outcome)
                     && switch (outcome.ending()) {
                         case APPLIED, FAILED -> true;
                         case DIED -> ++deaths == MOST_DEATHS;
                         case INTERRUPTED -> false;
                     };
-            if (isFinal || tookBackWhatItMeans(outcome)) {
+            if (isFinal) {
                 return Optional.of(outcome);
             }
         }
         return Optional.empty();
     }
 
-    /** A deploy with no keys means what was set. Once that has failed and is gone, to deploy what is left would hide the failure. */
-    private boolean tookBackWhatItMeans(Outcome outcome) {
-        if (kind != Kind.DEPLOY || !keys.isEmpty() || !outcome.tookBack()) {
-            return false;
-        }
-        return first.status() == Versions.Status.UNTRIED
-                ? outcome.version() > first.latest()
-                : first.takeBack().equals(Optional.of(outcome));
+    /** Whether the app's last change is a try of this one, which has then met its precondition, and made it false. */
+    boolean isLastIn(Versions versions) {
+        Versions.Attempt underWay = versions.deploying();
+        return underWay != null
+                ? isOwn(underWay.id(), underWay.request(), versions.lastAsked())
+                : !versions.log().isEmpty() && isOwn(versions.log().getLast());
+    }
+
+    private boolean isOwn(Outcome outcome) {
+        return isOwn(outcome.id(), outcome.request(), outcome.version());
+    }
+
+    private boolean isOwn(@Nullable RequestId itsId, String itsRequest, long version) {
+        return id != null ? id.equals(itsId) : version > since() && itsRequest.equals(request);
+    }
+
+    private static List<RequestId> idsIn(Versions versions) {
+        return Stream.concat(
+                        versions.log().stream().map(Outcome::id),
+                        Stream.ofNullable(versions.deploying()).map(Versions.Attempt::id))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Why it must not be made now, although the log has no outcome of it. No deploy is under way. */
@@ -70,7 +95,8 @@ record Intent(Kind kind, SortedMap<String, String> keys, String request, Version
             return rollbackOvertakenIn(versions);
         }
         String mayBeRepeat = request.substring(0, request.indexOf('.') + 1);
-        boolean mayHaveBeenMade = !mayBeRepeat.isEmpty()
+        boolean mayHaveBeenMade = id == null
+                && !mayBeRepeat.isEmpty()
                 && versions.log().stream()
                         .anyMatch(end -> end.version() > since()
                                 && end.ending() == Ending.APPLIED

@@ -45,11 +45,14 @@ record Placed(Binding binding, Roster roster) {
     boolean suitsItsClass() {
         Constraint constraint = roster.classOf(binding.slot()).constraint();
         Member owner = owner();
-        return (owner != null && owner.profile().meets(constraint) && !hasRider())
-                || roster.members().stream()
-                        .noneMatch(box -> box.state() == BoxState.SERVING
-                                && !roster.isDrained(box.profile())
-                                && box.profile().meets(constraint));
+        return (owner != null && owner.profile().meets(constraint) && !hasRider()) || !hasBoxFor(roster, constraint);
+    }
+
+    static boolean hasBoxFor(Roster roster, Constraint constraint) {
+        return roster.members().stream()
+                .anyMatch(box -> box.state() == BoxState.SERVING
+                        && !roster.isDrained(box.profile())
+                        && box.profile().meets(constraint));
     }
 
     boolean hasRider() {

@@ -187,9 +187,7 @@ public final class Backup {
 
     /** No deploy outlives a restore, and an app that was never defined has lost no definition. */
     private static SavedState asKept(AppRow app, SavedState state) {
-        Versions versions = state.versions()
-                .endDeploy(Versions.Ending.INTERRUPTED, "the fleet was restored", null)
-                .returned();
+        Versions versions = state.versions().endDeploy(Versions.Ending.INTERRUPTED, "the fleet was restored");
         boolean hasNone = !state.isDefined() || (versions.status() == Versions.Status.LOST && !app.defined());
         return (hasNone ? state.alone() : state.with(versions)).named(app.name());
     }

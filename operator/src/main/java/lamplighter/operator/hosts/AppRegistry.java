@@ -92,8 +92,8 @@ public final class AppRegistry {
         }
     }
 
-    /** The app may now run with no hostname, so it is no longer new: a raise must tell its slot. */
-    public CompletableFuture<?> markDefined(AppRef ref) {
+    /** The app may now run with no hostname, so it is no longer new: a raise must tell its slot. False if it has been deleted. */
+    public CompletableFuture<Boolean> markDefined(AppRef ref) {
         return edit(draft -> {
             AppRow app = draft.app(ref);
             if (app != null && !app.isDeleting() && (!app.defined() || app.isBeingCreated())) {
@@ -104,8 +104,20 @@ public final class AppRegistry {
                     draft.raise(name); // An import may have given it the id of an app that has run.
                 }
             }
-            return true;
+            return app != null && !app.isDeleting();
         });
+    }
+
+    /** Deletes an app whose definition was refused, unless a rival has finished creating it. It has no hostname, and has never run. */
+    public CompletableFuture<?> abandon(AppRef ref) {
+        return edit(draft -> {
+                    AppRow app = draft.app(ref);
+                    if (app != null && app.isBeingCreated()) {
+                        var _ = AppSteps.beginDeletion(draft, app);
+                    }
+                    return true;
+                })
+                .thenCompose(_ -> read());
     }
 
     private void noteRead(CatalogDraft draft) {

@@ -175,7 +175,7 @@ class AppDefinitionsTest extends DefinedFleet {
 
         world.failWith(new Failure(Failure.Kind.UNAVAILABLE, "away"));
 
-        assertThat(cluster.read(app)).isEqualTo(new AppTenure.State.Known(null, definition));
+        assertThat(cluster.read(app)).isEqualTo(new AppTenure.State.Known(null, definition, Definition.NONE));
     }
 
     @Test

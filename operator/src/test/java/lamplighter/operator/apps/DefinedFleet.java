@@ -1,12 +1,12 @@
 package lamplighter.operator.apps;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import lamplighter.operator.Progress;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.HostChanges;
@@ -14,11 +14,12 @@ import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
-import lamplighter.protocol.kernel.Checksum;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
-import lamplighter.protocol.state.binding.Binding;
+import org.jspecify.annotations.Nullable;
 
 /** The base of tests of definitions: two boxes, and two slots with two apps each. Only the test moves them. */
 abstract class DefinedFleet {
@@ -26,11 +27,18 @@ abstract class DefinedFleet {
     static final String NEIGHBOUR = "a2.example";
     static final Duration LIMIT = Duration.ofMinutes(3);
 
-    final TestCluster cluster = new TestCluster(1, 2);
-    final TestWorld world = cluster.world;
-    final AppDefinitions definitions = new AppDefinitions(cluster.context, cluster.changes, sealer(cluster.context));
+    final TestCluster cluster;
+    final TestWorld world;
+    final AppDefinitions definitions;
 
     DefinedFleet() {
+        this(new TestCluster(1, 2));
+    }
+
+    DefinedFleet(TestCluster cluster) {
+        this.cluster = cluster;
+        world = cluster.world;
+        definitions = new AppDefinitions(cluster.context, cluster.changes, sealer(cluster.context));
         cluster.add(TestCluster.numbered("a", 4));
         cluster.startBoxes("a", "b");
         world.await(ClusterSettings.set(cluster.context, settings -> settings.withRebalance(false)));
@@ -41,13 +49,10 @@ abstract class DefinedFleet {
         return new AppDefinitions(context, new HostChanges(context), sealer(context));
     }
 
-    /** Rewrites the shop's binding as a command of 0.6.0 does, without the fields that it does not know. */
-    void rewriteAsTheLastRelease() {
-        Binding binding = cluster.explain(SHOP).binding();
-        String key = Binding.key(binding.slot());
-        String older =
-                new String(world.body(key), UTF_8).replaceAll(",\"(given|fault|checksum)\":(\\[[^]]*]|\"\\w*\")", "");
-        world.store(key, Checksum.addTo(older.strip().getBytes(UTF_8)));
+    /** Those of a caller who attaches a precondition, a request id, or both. */
+    AppDefinitions given(@Nullable String tag, @Nullable String requestId) {
+        var conditions = new Conditions(Stream.ofNullable(tag).toList(), requestId);
+        return definitionsOf(cluster.context.sentBy(Sender.SELF.with(conditions)));
     }
 
     /** As the real one, it never gives the same text twice. */

@@ -1,140 +1,246 @@
 package lamplighter.operator.apps;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.Definition;
-import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Versions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random commands, half of them killed and repeated, against a model that has secrets in the clear and knows no repeats. So a
- * command and its repeat equal the command alone, a confirmed key goes only by a later command, and a failure changes nothing but a
- * set that it tried. Commands also come during a start, from the last release, and to a box that can try nothing.
+ * Commands, pushes and starts in every order, against a model of the manual's rules. The model has secrets in the clear, and knows no
+ * repeats and no numbers. After each step the next run and the rollback's target are the model's, and no version has changed or
+ * lacks its digest.
  */
 class DefinitionModelTest extends DefinedFleet {
-    /** So few that a command often gives a key the value that it has. */
-    private static final List<String> PAIRS = List.of(
-            "command=v1", "command=v2", "command=broken", "secret.A=1", "secret.A=2", "secret.A=", "env.B=1", "env.B=");
+    /** After a deploy and a push. Each step more takes twelve times as long. */
+    private static final int DEPTH = Integer.parseInt(System.getenv().getOrDefault("MODEL_DEPTH", "2"));
 
-    private enum Action {
+    private static final Map<String, String> IMAGE = keys("image=shop");
+
+    enum Step {
         PUSH,
-        PUSH_AN_OLD_BUILD,
-        SET_A_BROKEN_IMAGE,
-        SET,
-        WAKE,
-        DEPLOY_IMAGE,
+        PUSH_A_BROKEN_BUILD,
+        SET_THE_IMAGE,
+        SET_A_VARIABLE,
+        DEPLOY_THE_IMAGE,
+        DEPLOY_A_SECRET,
         DEPLOY,
-        ROLLBACK
+        DEPLOY_WHERE_NOTHING_CAN_BE_TRIED,
+        ROLL_BACK,
+        ROLL_BACK_BY_NUMBER,
+        BEGIN_A_START,
+        /** It begins one too, if none is under way. */
+        END_THE_START
+    }
+
+    private record Version(
+            Map<String, String> keys, @Nullable String build) {
+        static Version of(Definition stored) {
+            return new Version(new TreeMap<>(comparable(stored)), stored.digest());
+        }
+
+        boolean starts() {
+            return !"broken".equals(build);
+        }
+    }
+
+    private static final class Model {
+        Version wanted = new Version(Map.of(), null);
+        boolean hasServed = true;
+        boolean hasFailed;
+
+        @Nullable
+        Version target;
+
+        Version nextRun() {
+            return hasFailed ? requireNonNull(target) : wanted;
+        }
+
+        Version changed(Map<String, String> given, String tagged) {
+            var keys = new TreeMap<>(wanted.keys());
+            given.forEach((key, value) -> keys.put(key, key.startsWith("secret.") ? sealed(value) : value));
+            return new Version(keys, given.containsKey("image") ? tagged : wanted.build());
+        }
+
+        boolean set(Version next) {
+            if (!next.equals(wanted)) {
+                target = hasServed ? wanted : target;
+                wanted = next;
+                hasServed = false;
+            }
+            hasFailed = false;
+            return true;
+        }
+
+        boolean deploy(Version next) {
+            if (next.starts()) {
+                set(next);
+                served(next);
+            } else {
+                failed(next);
+            }
+            return next.starts();
+        }
+
+        boolean rollBack() {
+            if (target != null) {
+                wanted = target;
+                served(wanted);
+            }
+            return target != null;
+        }
+
+        void served(Version run) {
+            hasServed = run.equals(wanted);
+            hasFailed &= !hasServed;
+            target = hasServed ? target : run;
+        }
+
+        void failed(Version run) {
+            hasFailed |= run.equals(wanted) && target != null;
+        }
     }
 
     private final List<String> history = new ArrayList<>();
-    private Map<String, String> current = Map.of();
-    private @Nullable Map<String, String> earlier;
-    private boolean hasServed = true;
-    private boolean wasTakenBack;
+    private final Map<Long, Definition> everStored = new HashMap<>();
+    private final Model model = new Model();
+    private AppTenure.State.@Nullable Known starting;
+    private boolean startIsFirst;
+
+    /** Null if no command is to be interrupted. */
+    private @Nullable Random interruptions;
+
+    @ParameterizedTest
+    @EnumSource
+    void everyOrderDoesWhatTheModelDoes(Step first) {
+        for (List<Step> rest : Lists.cartesianProduct(Collections.nCopies(DEPTH - 1, List.of(Step.values())))) {
+            var fresh = new DefinitionModelTest();
+            Stream.concat(Stream.of(Step.DEPLOY_THE_IMAGE, Step.PUSH, first), rest.stream())
+                    .forEach(fresh::take);
+        }
+    }
 
     static IntStream seeds() {
-        return IntStream.range(0, 40);
+        return IntStream.range(0, 20);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void commandsDoWhatTheModelDoes(int seed) {
+    void aCommandThatIsKilledAndRepeatedEqualsThatCommandAlone(int seed) {
         var random = new Random(seed);
-        for (int step = 0; step < 30; step++) {
-            Map<String, String> given =
-                    keys(random.ints(2, 0, PAIRS.size()).mapToObj(PAIRS::get).toArray(String[]::new));
-            switch (random.nextInt(11)) {
-                case 0, 1 -> run(random, "set " + given, by -> by.set(SHOP, given), modelSet(given));
-                case 2, 3 -> run(random, "deploy " + given, by -> by.deploy(SHOP, given, LIMIT), modelDeploy(given));
-                case 4 -> run(random, "deploy", by -> by.deploy(SHOP, Map.of(), LIMIT), modelDeploy(Map.of()));
-                case 5 -> run(random, "rollback", by -> by.rollback(SHOP, LIMIT), modelRollback());
-                case 6 -> repeatDuringAStart(given);
-                case 7 -> deployWhereNothingCanBeTried(random);
-                case 8 -> deployByTheLastRelease();
-                case 9 -> restartARunThatMadeWay();
-                default -> wake();
-            }
-
-            Versions stored = stored();
-            assertThat(comparable(onBox(SHOP))).as("after %s", history).isEqualTo(current);
-            assertThat(stored.earlier() == null ? null : comparable(stored.earlier()))
-                    .as("the rollback's target after %s", history)
-                    .isEqualTo(earlier);
-        }
+        interruptions = random;
+        random.ints(60, 0, Step.values().length).forEach(step -> take(Step.values()[step]));
     }
 
-    /** Whether a visitor has woken the app, and whether a command is repeated, never decides which build runs. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void aBuildThatWasRolledBackReturnsOnlyByName(int seed) {
-        var random = new Random(seed);
-        cluster.tagged = "first";
-        String build = deploy("image=oci:/shop").digest();
-        List<String> pushed = new ArrayList<>(List.of(cluster.tagged));
-        Set<String> rolledBack = new HashSet<>();
-        for (int step = 0; step < 80; step++) {
-            String before = build;
-            Action action = Action.values()[random.nextInt(Action.values().length)];
-            Definition target = stored().earlier();
-            if (action == Action.DEPLOY && stored().takeBack().isPresent()) {
-                continue; // It would only report that failure again.
-            } else if (action == Action.DEPLOY_IMAGE
-                    || (action == Action.DEPLOY && !rolledBack.contains(cluster.tagged))) {
-                build = cluster.tagged;
-            } else if (action == Action.ROLLBACK && target != null && target.digest() != null) {
-                build = target.digest();
-            } else if (action == Action.ROLLBACK) {
-                continue;
+    private void take(Step step) {
+        history.add(step.name());
+        switch (step) {
+            case PUSH -> cluster.tagged = "build " + history.size();
+            case PUSH_A_BROKEN_BUILD -> cluster.tagged = "broken";
+            case SET_THE_IMAGE -> setting(IMAGE);
+            case SET_A_VARIABLE -> setting(keys("env.A=" + history.size() % 2));
+            case DEPLOY_THE_IMAGE -> deploying(IMAGE);
+            case DEPLOY_A_SECRET -> deploying(keys("secret.B=1"));
+            case DEPLOY -> deploying(Map.of());
+            case DEPLOY_WHERE_NOTHING_CAN_BE_TRIED -> {
+                cluster.canTryDeploys = false;
+                run(by -> by.deploy(SHOP, IMAGE, LIMIT), false);
+                cluster.canTryDeploys = true;
             }
-            if (action == Action.ROLLBACK) {
-                rolledBack.add(before);
+            case ROLL_BACK -> {
+                starting = model.target == null ? starting : null;
+                run(by -> by.rollback(SHOP, LIMIT), model.rollBack());
             }
-            rolledBack.remove(build);
-            for (int times = 1 + random.nextInt(2); times > 0; times--) {
-                history.add(action.name());
-                switch (action) {
-                    case PUSH -> cluster.tagged = "build " + step;
-                    case PUSH_AN_OLD_BUILD -> cluster.tagged = pushed.get(random.nextInt(pushed.size()));
-                    case SET_A_BROKEN_IMAGE -> {
-                        set("image=oci:/hotfix", "command=broken");
-                        assertThatThrownBy(this::deploy).hasMessageContaining("it exited with 1");
-                    }
-                    case SET -> set("env.A=" + step);
-                    case WAKE -> wake();
-                    case DEPLOY_IMAGE -> deploy("image=oci:/shop");
-                    case DEPLOY -> deploy();
-                    case ROLLBACK -> world.await(definitions.rollback(SHOP, LIMIT));
-                }
+            case ROLL_BACK_BY_NUMBER -> {
+                List<Definition> kept = stored().kept();
+                Definition back = kept.get(Math.min(2, kept.size() - 1));
+                starting = null;
+                run(by -> by.rollback(SHOP, back.version(), LIMIT), model.deploy(Version.of(back)));
             }
-            pushed.add(cluster.tagged);
-
-            assertThat(onBox(SHOP).digest()).as("after %s", history).isEqualTo(build);
+            case BEGIN_A_START -> beginAStart();
+            case END_THE_START -> endTheStart();
         }
+        check();
     }
 
-    private void run(
-            Random random, String name, Function<AppDefinitions, CompletableFuture<?>> command, boolean succeeds) {
-        history.add(name);
-        if (random.nextBoolean()) {
+    private void check() {
+        Versions stored = stored();
+        assertThat(Version.of(stored.current())).as("wanted after %s", history).isEqualTo(model.wanted);
+        assertThat(Version.of(onBox(SHOP))).as("the next run after %s", history).isEqualTo(model.nextRun());
+        assertThat(stored.earlier() == null ? null : Version.of(stored.earlier()))
+                .as("the rollback's target after %s", history)
+                .isEqualTo(model.target);
+        assertThat(stored.kept())
+                .as("kept after %s", history)
+                .allMatch(kept -> Version.of(kept).starts());
+        Stream.concat(Stream.of(stored.current()), stored.kept().stream()).forEach(version -> {
+            assertThat(version.lacksDigest())
+                    .as("%s after %s", version, history)
+                    .isFalse();
+            assertThat(version)
+                    .as("after %s", history)
+                    .isEqualTo(everStored.computeIfAbsent(version.version(), _ -> version));
+        });
+    }
+
+    private void setting(Map<String, String> given) {
+        run(by -> by.set(SHOP, given), model.set(model.changed(given, cluster.tagged)));
+    }
+
+    private void deploying(Map<String, String> given) {
+        starting = null; // A deploy ends any run.
+        run(by -> by.deploy(SHOP, given, LIMIT), model.deploy(model.changed(given, cluster.tagged)));
+    }
+
+    private void beginAStart() {
+        starting = (AppTenure.State.Known) cluster.read(cluster.serving(SHOP));
+        startIsFirst = !model.hasServed && !model.hasFailed;
+    }
+
+    /** Tells the slot what its app would. */
+    private void endTheStart() {
+        if (starting == null) {
+            beginAStart();
+        }
+        Definition run = requireNonNull(starting).definition();
+        Definition fallback = starting.fallback();
+        starting = null;
+        AppTenure app = cluster.serving(SHOP);
+        if (Version.of(run).starts()) {
+            app.served(run);
+            if (startIsFirst) {
+                model.served(Version.of(run));
+            }
+        } else {
+            app.served(requireNonNull(fallback));
+            app.failed(run, "it exited");
+            model.failed(Version.of(run));
+        }
+        world.runFor(Duration.ofSeconds(1));
+    }
+
+    private void run(Function<AppDefinitions, CompletableFuture<?>> command, boolean succeeds) {
+        Random random = interruptions;
+        if (random != null && random.nextBoolean()) {
             TestWorld.Machine killed = world.machine("killed-" + history.size());
             CompletableFuture<?> first = command.apply(definitionsOf(killed.context()));
             int millis = random.nextInt(2 * (int) cluster.deployTakes.toMillis());
@@ -150,105 +256,5 @@ class DefinitionModelTest extends DefinedFleet {
         CompletableFuture<?> last = command.apply(definitions);
         world.runUntil(last::isDone);
         assertThat(!last.isCompletedExceptionally()).as("%s: %s", history, last).isEqualTo(succeeds);
-    }
-
-    private void repeatDuringAStart(Map<String, String> given) {
-        history.add("set, and again during its start " + given);
-        modelSet(given);
-        Definition starting =
-                world.await(definitions.set(SHOP, given)).versions().current();
-        world.await(definitions.set(SHOP, given));
-        becomeReady(starting);
-    }
-
-    private void deployWhereNothingCanBeTried(Random random) {
-        cluster.canTryDeploys = false;
-        run(random, "deploy, not tried", by -> by.deploy(SHOP, Map.of(), LIMIT), false);
-        cluster.canTryDeploys = true;
-        rewriteAsTheLastRelease();
-    }
-
-    private void deployByTheLastRelease() {
-        if (wasTakenBack) {
-            return; // The command, which is of this release, would place no order to rewrite.
-        }
-        history.add("deploy by the last release");
-        int before = cluster.deployed.size();
-        var deploy = definitions.deploy(SHOP, Map.of(), LIMIT);
-        world.runUntil(() -> cluster.deployed.size() > before);
-        rewriteAsTheLastRelease();
-        world.runUntil(deploy::isDone);
-        assertThat(!deploy.isCompletedExceptionally()).as("%s", history).isEqualTo(modelDeploy(Map.of()));
-    }
-
-    private void restartARunThatMadeWay() {
-        history.add("restart");
-        Optional.ofNullable(stored().lastServed()).ifPresent(cluster.serving(SHOP)::makesWay);
-        world.runFor(Duration.ofSeconds(1));
-        world.await(AppRestart.run(cluster.context, SHOP, LIMIT));
-    }
-
-    private void wake() {
-        history.add("wake");
-        becomeReady(onBox(SHOP));
-    }
-
-    private void becomeReady(Definition run) {
-        if (!isBroken(current)) {
-            cluster.serving(SHOP).served(run);
-            world.runFor(Duration.ofSeconds(1));
-            hasServed = true;
-        }
-    }
-
-    private boolean modelSet(Map<String, String> given) {
-        Map<String, String> next = with(given);
-        hasServed &= !replace(next);
-        return true;
-    }
-
-    private boolean modelDeploy(Map<String, String> given) {
-        Map<String, String> next = with(given);
-        if (given.isEmpty() && wasTakenBack) {
-            return false;
-        } else if (!isBroken(next)) {
-            replace(next);
-            hasServed = true;
-        } else if (given.isEmpty() && earlier != null) {
-            wasTakenBack = true;
-            current = earlier;
-            hasServed = true;
-        }
-        return !isBroken(next);
-    }
-
-    private boolean modelRollback() {
-        if (earlier != null) {
-            wasTakenBack = false;
-            current = earlier;
-            hasServed = true;
-        }
-        return earlier != null;
-    }
-
-    private boolean replace(Map<String, String> next) {
-        boolean differs = !next.equals(current);
-        earlier = differs && hasServed ? current : earlier;
-        current = next;
-        wasTakenBack = false;
-        return differs;
-    }
-
-    private Map<String, String> with(Map<String, String> given) {
-        var next = new TreeMap<>(current);
-        next.putAll(Maps.transformEntries(
-                given,
-                (key, value) -> key.startsWith(DefinitionKeys.SECRET) && !value.isEmpty() ? sealed(value) : value));
-        next.values().removeIf(String::isEmpty);
-        return next;
-    }
-
-    private static boolean isBroken(Map<String, String> keys) {
-        return "broken".equals(keys.get("command"));
     }
 }

@@ -4,23 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
-import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
-import lamplighter.protocol.state.binding.DefinitionEdit;
-import lamplighter.protocol.state.binding.Order;
-import lamplighter.protocol.state.catalog.AppRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,24 +34,26 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
-    void aSetThatFailsItsDeployIsTakenBackButForItsPools() {
+    void aSetThatFailsItsDeployStaysWantedWhileTheLastThatServedRunsWhereItSays() {
         deploy("command=v1");
-        set("command=broken", "pools=pool");
+        Definition confirmed = set("command=broken", "pools=pool", "secret.KEY=new");
 
-        assertThatThrownBy(this::deploy).hasMessageContainingAll("version 3", "version 4 takes back");
+        assertThatThrownBy(this::deploy).hasMessageContainingAll("version 3", "version 1 runs instead");
 
+        assertThat(stored().current()).isEqualTo(confirmed);
         assertThat(onBox(SHOP).keys()).isEqualTo(keys("command=v1", "pools=pool"));
-        assertThat(deploy("command=v5").version()).isEqualTo(5);
+        assertThat(deploy("command=v4").sealedSecrets()).isEqualTo(confirmed.sealedSecrets());
+        assertThat(stored().failure()).isNull();
     }
 
     @Test
-    void aFailedDeployThatWasGivenKeysTakesNothingBackThoughTheyAreThoseOfTheApp() {
+    void aFailedDeployOfOtherKeysSaysNothingOfWhatWasSet() {
         deploy("command=v1");
-        Definition confirmed = set("command=broken", "secret.KEY=new");
+        Definition confirmed = set("secret.KEY=new");
 
         assertThatThrownBy(() -> deploy("command=broken")).hasMessageContaining("version 2, which has yet to serve");
 
-        assertThat(stored().current()).isEqualTo(confirmed);
+        assertThat(onBox(SHOP)).isEqualTo(confirmed);
     }
 
     @Test
@@ -77,7 +74,7 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
-    void aFailedFetchTakesNothingBack() {
+    void norDoesAFailedFetch() {
         cluster.serving(SHOP).served(set("image=missing"));
         world.runFor(Duration.ofSeconds(1));
         Definition confirmed = set("secret.KEY=new");
@@ -112,7 +109,6 @@ class DeployTest extends DefinedFleet {
         deploy("command=v2", "secret.KEY=2");
 
         deploy("command=v2", "secret.KEY=2");
-        set("secret.KEY=2");
 
         assertThat(stored().earlier()).isEqualTo(good);
         assertThat(stored().status()).isEqualTo(Versions.Status.SERVED);
@@ -123,7 +119,7 @@ class DeployTest extends DefinedFleet {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 30})
-    void theRepeatOfADeployWithNoKeysHearsThatTheSetWasTakenBack(int secondsLater) {
+    void theRepeatOfADeployWithNoKeysFailsAsThatDid(int secondsLater) {
         deploy("command=v1");
         set("command=broken");
         TestWorld.Machine killed = world.machine("killed");
@@ -131,165 +127,11 @@ class DeployTest extends DefinedFleet {
         killed.kill();
         world.runFor(Duration.ofSeconds(secondsLater));
 
-        assertThatThrownBy(this::deploy).hasMessageContainingAll("version 3", "takes back", "it exited with 1");
+        assertThatThrownBy(this::deploy).hasMessageContainingAll("version 1 runs instead", "it exited with 1");
 
         assertThat(stored().failedDeploy()).isPresent();
         set("command=v1");
-        assertThat(deploy().keys()).as("after a set, though it changes no key").isEqualTo(keys("command=v1"));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"secret.KEY=1, true", "secret.KEY=1, false", "env.A=1, false"})
-    void aRepeatedSetOfAnUnmovedTagLeavesTheRollbacksTarget(String pair, boolean duringItsStart) {
-        Definition good = deploy("command=v1");
-        Definition starting = set("image=oci:/bad", pair);
-        if (!duringItsStart) {
-            cluster.serving(SHOP).served(starting.pinnedTo("digest"));
-            world.runFor(Duration.ofSeconds(1));
-        }
-        Definition repeat = set("image=oci:/bad", pair);
-
-        cluster.serving(SHOP).served((duringItsStart ? starting : repeat).pinnedTo("digest"));
-        world.runFor(Duration.ofSeconds(1));
-
-        assertThat(stored().earlier()).isEqualTo(good);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G481-tag-set-again-during-a-start.md", withExceptions = AssertionError.class)
-    void aTagThatIsSetAgainDuringAStartIsLookedUpAgain() {
-        assertLookedUpAgain("env.A=1");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G481-tag-set-again-during-a-start.md", withExceptions = AssertionError.class)
-    void soIsOneThatComesWithASecret() {
-        assertLookedUpAgain("secret.KEY=1");
-    }
-
-    private void assertLookedUpAgain(String pair) {
-        Definition good = deploy("command=v1");
-        Definition starting = set("image=oci:/shop", pair);
-        set("image=oci:/shop", pair);
-
-        cluster.serving(SHOP).served(starting.pinnedTo("the older push"));
-        world.runFor(Duration.ofSeconds(1));
-
-        assertThat(onBox(SHOP).digest()).isNull();
-        assertThat(stored().earlier()).isEqualTo(good);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"secret.KEY=1", "env.A=1"})
-    void aSetThatIsRepeatedDuringAStartLeavesThatBuildToFallBackOn(String pair) {
-        deploy("command=v1");
-        Definition starting = set("image=oci:/shop", pair);
-        set("image=oci:/shop", pair);
-        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
-        world.runFor(Duration.ofSeconds(1));
-
-        assertThatThrownBy(() -> deploy("image=oci:/shop", "command=broken")).hasMessageContaining("it exited");
-
-        assertThat(stored().lastServed()).extracting(Definition::digest).isEqualTo("sound");
-        assertThat(onBox(SHOP).digest()).isEqualTo("sound");
-    }
-
-    @Test
-    void andOneThatWasRepeatedWhileTheAppHadNoBox() {
-        deploy("command=v1");
-        deploy("command=v2", "secret.KEY=2");
-        cluster.shutDown("a");
-        cluster.shutDown("b");
-        world.runFor(Duration.ofMinutes(1));
-        set("secret.KEY=2");
-        cluster.startBoxes("c");
-
-        world.await(definitions.rollback(SHOP, LIMIT));
-
-        assertThat(onBox(SHOP).keys()).isEqualTo(keys("command=v1"));
-    }
-
-    @Test
-    void aSetOfOnlyTheImageDuringAStartLeavesThatBuildToFallBackOn() {
-        deploy("command=v1");
-        setOnlyTheImageDuringAStart();
-        cluster.tagged = "broken";
-
-        assertThatThrownBy(() -> deploy("image=oci:/shop")).hasMessageContaining("it exited");
-
-        assertThat(onBox(SHOP).digest()).isEqualTo("sound");
-    }
-
-    @Test
-    void aSetOfOnlyTheImageDuringAStartLeavesTheRollbacksTarget() {
-        deploy("command=v1");
-        setOnlyTheImageDuringAStart();
-
-        world.await(definitions.rollback(SHOP, LIMIT));
-
-        assertThat(onBox(SHOP).keys()).isEqualTo(keys("command=v1"));
-    }
-
-    private void setOnlyTheImageDuringAStart() {
-        Definition starting = set("image=oci:/shop", "env.A=1");
-        set("image=oci:/shop");
-        cluster.serving(SHOP).served(starting.pinnedTo("sound"));
-        world.runFor(Duration.ofSeconds(1));
-    }
-
-    @Test
-    void aVerdictOfTheLastReleaseMeansWhatItsBoxTookItFor() {
-        deploy("command=v1");
-        var trial = new Versions.Attempt("any", set("command=broken").with(3, keys()), false, null);
-
-        Versions after = stored().beginDeploy(trial).endDeploy(Versions.Ending.FAILED, "it exited", null);
-
-        assertThat(after.current()).isEqualTo(new Definition(4, new TreeMap<>(keys("command=v1"))));
-    }
-
-    @Test
-    void aCallerWhoseAnswerWasLostHearsOfTheTakeBackFromItsRepeat() {
-        deploy("command=v1");
-        set("command=broken");
-        world.runUntil(begin(definitionsOf(world.context("unheard")))::isDone);
-
-        assertThatThrownBy(this::deploy).hasMessageContaining("takes back");
-    }
-
-    @Test
-    void laterDeploysThatFailDoNotHideTheTakeBack() {
-        deploy("command=v1");
-        set("command=broken");
-        assertThatThrownBy(this::deploy).hasMessageContaining("takes back");
-        for (int i = 0; i < 20; i++) {
-            String variable = "env.A=" + i;
-            assertThatThrownBy(() -> deploy("command=broken", variable)).hasMessageNotContaining("takes back");
-        }
-
-        assertThatThrownBy(this::deploy).hasMessageContaining("takes back");
-    }
-
-    @Test
-    void aSetThatLandsBeforeTheAnswerToAnAnnouncedMoveReachesTheRun() {
-        Definition running = deploy("command=v1");
-        Definition next = set("env.A=1").with(3, keys("pools=nowhere"));
-        AppRow app = cluster.routed(SHOP).app();
-        cluster.foundRun = new CompletableFuture<>();
-        var announced = cluster.changes.orders().give(app.slot(), new Order.Define(app.id(), "move", true), LIMIT);
-        world.runFor(Duration.ofSeconds(3));
-        Binding withTheSet = cluster.explain(SHOP)
-                .binding()
-                .next("rival")
-                .edit(new DefinitionEdit.SetNext(app.ref(), new Versions.Attempt("set", next, false, null)))
-                .order(new Order.Define(app.id(), "set"))
-                .finish();
-
-        world.store(Binding.key(app.slot()), Json.encode(withTheSet));
-        cluster.foundRun.complete(Optional.of(running));
-        world.await(announced);
-
-        assertThat(cluster.redefined).last().isEqualTo(next);
-        assertThat(onBox(SHOP)).isEqualTo(next);
+        assertThat(deploy().keys()).isEqualTo(keys("command=v1"));
     }
 
     @Test
@@ -315,19 +157,6 @@ class DeployTest extends DefinedFleet {
         assertThat(onBox(SHOP)).isEqualTo(second);
     }
 
-    @ParameterizedTest
-    @CsvSource({"idle-timeout=10m, digest, SERVED", "env.A=1, digest, UNTRIED", "image=oci:/other, , UNTRIED"})
-    void aSetDuringAFirstStartKeepsTheImageThatItDidNotName(String pair, String digest, Versions.Status status) {
-        Definition starting = set("image=oci:/shop");
-        set(pair);
-
-        cluster.serving(SHOP).served(starting.pinnedTo("digest"));
-        world.runFor(Duration.ofSeconds(1));
-
-        assertThat(stored().current().digest()).isEqualTo(digest);
-        assertThat(stored().status()).isEqualTo(status);
-    }
-
     @Test
     void aDeployFirstBringsBackAnAppThatAnInterruptedCommandHasMoved() {
         cluster.startBoxes("eu-1");
@@ -345,7 +174,7 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
-    void aBoxStartsWhatAFailureTookBackBeforeThatIsWritten() {
+    void aBoxStartsTheFallbackBeforeTheFailureIsWritten() {
         deploy("command=v1");
         set("command=broken");
         AppTenure app = cluster.serving(SHOP);
@@ -371,74 +200,6 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
-    void aDeployOfOtherKeysKeepsTheImagesDigest() {
-        cluster.serving(SHOP).served(set("image=oci:/shop").pinnedTo("digest"));
-        world.runFor(Duration.ofSeconds(1));
-
-        assertThat(deploy("env.A=1").digest()).isEqualTo("digest");
-        assertThat(deploy("image=oci:/shop").digest()).isNull();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"env.A=1, false", "env.A=1, true", "idle-timeout=10m, false"})
-    void aDeployWithNoKeysTakesWhatTheTagNamesUnlessThatWasRolledBack(String pair, boolean servesMeanwhile) {
-        rollBackABadBuild();
-        Definition confirmed = set(pair);
-        if (servesMeanwhile) {
-            cluster.serving(SHOP).served(confirmed);
-            world.runFor(Duration.ofSeconds(1));
-        }
-
-        assertThat(deploy().digest()).isEqualTo("good");
-        assertThat(deploy().digest()).as("its repeat").isEqualTo("good");
-        cluster.tagged = "mended";
-        assertThat(deploy().digest()).isEqualTo("mended");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRollbackOutlastsAFixThatIsRolledBackOrTakenBack(boolean bySet) {
-        rollBackABadBuild();
-        cluster.tagged = "hotfix";
-        if (bySet) {
-            set("image=oci:/hotfix", "command=broken");
-            assertThatThrownBy(this::deploy).hasMessageContaining("it exited with 1");
-        } else {
-            deploy("image=oci:/hotfix");
-            world.await(definitions.rollback(SHOP, LIMIT));
-        }
-        cluster.tagged = "bad";
-        set("env.A=1");
-
-        assertThat(deploy().digest()).isEqualTo("good");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void namingTheImageUndoesARollback(boolean bySet) {
-        rollBackABadBuild();
-        if (bySet) {
-            set("image=oci:/shop");
-        }
-
-        assertThat((bySet ? deploy() : deploy("image=oci:/shop")).digest()).isEqualTo("bad");
-    }
-
-    @Test
-    void aTagThatIsSetAgainHasNotServedYet() {
-        cluster.serving(SHOP).served(set("image=oci:/shop").pinnedTo("digest"));
-        world.runFor(Duration.ofSeconds(1));
-        set("image=oci:/shop");
-        deploy();
-
-        assertThat(world.await(definitions.rollback(SHOP, LIMIT))
-                        .versions()
-                        .current()
-                        .digest())
-                .isEqualTo("digest");
-    }
-
-    @Test
     void aDeployDoesNotTakeTheOutcomeOfALikeOneThatBeganBeforeIt() {
         cluster.deployTakes = Duration.ofSeconds(10);
         var first = begin(definitionsOf(world.context("other")), "command=latest");
@@ -450,16 +211,17 @@ class DeployTest extends DefinedFleet {
     @Test
     void aRollbackSkipsWhatNeverServedAndMayBeRepeated() {
         deploy("command=v1");
-        cluster.serving(SHOP).served(set("command=v2").pinnedTo("digest"));
-        set("command=never-ran");
+        cluster.serving(SHOP).served(set("command=v2", "image=shop"));
+        cluster.tagged = "later";
+        set("command=never-ran", "image=shop");
         assertThatThrownBy(() -> deploy("command=broken")).hasMessageContaining("did not become ready");
         set("command=nor-this");
 
         for (int i = 0; i < 2; i++) {
             Definition back =
                     world.await(definitions.rollback(SHOP, LIMIT)).versions().current();
-            assertThat(back.keys()).isEqualTo(keys("command=v2"));
-            assertThat(back.digest()).isEqualTo("digest");
+            assertThat(back.keys()).isEqualTo(keys("command=v2", "image=shop"));
+            assertThat(back.digest()).isEqualTo("first");
             assertThat(onBox(SHOP)).isEqualTo(back);
         }
     }
@@ -569,24 +331,27 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
-    void aRollbackOutlastsAnyNumberOfOthers() {
-        rollBackABadBuild();
-        for (int build = 0; build < 100; build++) {
-            cluster.tagged = "bad" + build;
-            assertThat(deploy().digest()).isEqualTo(cluster.tagged);
-            world.await(definitions.rollback(SHOP, LIMIT));
+    void aRollbackMayNameAnyKeptVersionAndNoOther() {
+        for (int release = 1; release <= 15; release++) {
+            deploy("command=v" + release);
         }
-        cluster.tagged = "bad";
+        set("command=never-ran");
 
-        assertThat(deploy().digest()).isEqualTo("good");
+        for (long unknown : List.of(5L, 16L, 17L)) {
+            assertThatThrownBy(() -> world.await(definitions.rollback(SHOP, unknown, LIMIT)))
+                    .hasMessageEndingWith("it can go back to 15, 14, 13, 12, 11, 10, 9, 8, 7, 6");
+        }
+        world.await(definitions.rollback(SHOP, 7L, LIMIT));
+        assertThat(onBox(SHOP).keys()).isEqualTo(keys("command=v7"));
     }
 
-    private void rollBackABadBuild() {
-        cluster.tagged = "good";
-        deploy("image=oci:/shop");
-        cluster.tagged = "bad";
-        assertThat(deploy().digest()).isEqualTo("bad");
-        world.await(definitions.rollback(SHOP, LIMIT));
+    @Test
+    void largeVersionsAreKeptOnlyAsFarAsTheyFit() {
+        for (int release = 1; release <= 6; release++) {
+            deploy("command=v" + release, "env.LARGE=" + "x".repeat(7000));
+        }
+
+        assertThat(stored().kept()).extracting(Definition::version).containsExactly(6L, 5L, 4L);
     }
 
     private CompletableFuture<AppDefinitions.Defined> begin(AppDefinitions by, String... pairs) {

@@ -77,6 +77,17 @@ final class Containers implements RunKind {
     }
 
     @Override
+    public void lookUpTag(LiveRun live) {
+        images.lookUp(
+                specOf(live).image(),
+                digest -> {
+                    live.imageIs(digest);
+                    live.ended(Ending.exited(0));
+                },
+                missing -> live.ended(Ending.unavailable(missing.why())));
+    }
+
+    @Override
     public void lookForImage(LiveRun live) {
         withImage(live, false, _ -> live.ended(Ending.exited(0)));
     }

@@ -88,7 +88,9 @@ final class Guard {
             case ToGuard.Start(Run run) -> withRuns(all -> all.start(run));
             case ToGuard.Prepare look
             when Boolean.TRUE.equals(look.lookOnly()) -> withRuns(all -> all.lookForImage(look.run()));
-            case ToGuard.Prepare(Run run, Boolean imageOnly, Boolean _) ->
+            case ToGuard.Prepare look
+            when Boolean.TRUE.equals(look.tagOnly()) -> withRuns(all -> all.lookUpTag(look.run()));
+            case ToGuard.Prepare(Run run, Boolean imageOnly, Boolean _, Boolean _) ->
                 withRuns(all -> all.prepare(run, Boolean.TRUE.equals(imageOnly)));
             case ToGuard.Reached(int run) -> withRuns(all -> all.reached(run));
             case ToGuard.Promote(int run) -> withRuns(all -> all.promote(run));

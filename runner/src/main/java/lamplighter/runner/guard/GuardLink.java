@@ -323,14 +323,19 @@ public final class GuardLink implements AppGuard {
 
     /** Fetches what the app will need. The callbacks get its image's digest, and how that failed, if it did. */
     public void prepare(Run run, boolean imageOnly, Consumer<String> resolved, Consumer<Optional<String>> ended) {
-        begin(run.id(), new ToGuard.Prepare(run, imageOnly, false), RunListener.ofPreparation(resolved, ended));
+        begin(run.id(), new ToGuard.Prepare(run, imageOnly, false, false), RunListener.ofPreparation(resolved, ended));
+    }
+
+    /** A preparation that only gets the digest. */
+    public void lookUpTag(Run run, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+        begin(run.id(), new ToGuard.Prepare(run, true, false, true), RunListener.ofPreparation(resolved, ended));
     }
 
     /** A preparation that fails where it would have to fetch. */
     public void lookForImage(Run run, Consumer<Boolean> isAtHand) {
         begin(
                 run.id(),
-                new ToGuard.Prepare(run, true, true),
+                new ToGuard.Prepare(run, true, true, false),
                 RunListener.ofPreparation(_ -> {}, failure -> isAtHand.accept(failure.isEmpty())));
     }
 

@@ -118,6 +118,13 @@ final class Runs {
         });
     }
 
+    void lookUpTag(Run run) {
+        GuardedRun live = add(run);
+        if (suits(live)) {
+            kind.lookUpTag(live);
+        }
+    }
+
     void lookForImage(Run run) {
         kind.lookForImage(add(run));
     }

@@ -21,9 +21,15 @@ public sealed interface ToGuard {
 
     record Start(Run run) implements ToGuard {}
 
-    /** @param imageOnly true to leave out the program of {@code --app-prepare} */
+    /**
+     * @param imageOnly true to leave out the program of {@code --app-prepare}
+     * @param tagOnly true to say which build the image's tag names, and fetch nothing. A guard of 0.6.1 fetches it too.
+     */
     record Prepare(
-            Run run, @Nullable Boolean imageOnly, @Nullable Boolean lookOnly) implements ToGuard {}
+            Run run,
+            @Nullable Boolean imageOnly,
+            @Nullable Boolean lookOnly,
+            @Nullable Boolean tagOnly) implements ToGuard {}
 
     /** The state API listens in the run's own network. */
     record Reached(int run) implements ToGuard {}

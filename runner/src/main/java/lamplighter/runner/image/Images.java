@@ -19,7 +19,7 @@ import lamplighter.runner.tools.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns references into unpacked images. A definition's reference comes with its digest, or else means what it names now. The
+ * Turns references into unpacked images. A definition's reference comes with its digest, but for the fetch that is to give it one. The
  * box's own is {@linkplain Pins pinned} at its first use. So a wake asks no registry, and an app does not change between wakes.
  * A pinned image is that image or a refusal. Apps that want the same {@link Name} share one pin and one fetch.
  *
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Images {
     private static final System.Logger LOG = System.getLogger(Images.class.getName());
+    private static final String QUEUE_IS_FULL = "too many fetches wait for its registry";
 
     private final ImageTools tools;
     private final ImageFolder folder;
@@ -94,6 +95,28 @@ public final class Images {
         DiskWork.run(() -> look(name), thread, found, why -> then.accept(missing(name.reference(), why)));
     }
 
+    /** Answers later, with the digest that a definition's reference names now. It shares no earlier question, since a push may lie between. */
+    public void lookUp(String reference, Consumer<String> found, Consumer<Missing> failed) {
+        Consumer<ImageRef> ask = ref -> {
+            Runnable question = () -> {
+                try {
+                    String digest = tools.digestOf(ref);
+                    thread.execute(() -> found.accept(digest));
+                } catch (IOException | RuntimeException | Error e) {
+                    thread.execute(() -> failed.accept(missing(reference, causeOf(e))));
+                }
+            };
+            if (!fetches.add(ref, question)) {
+                failed.accept(missing(reference, QUEUE_IS_FULL));
+            }
+        };
+        DiskWork.run(
+                () -> allowed.confine(ImageRef.parse(reference)),
+                thread,
+                ask,
+                why -> failed.accept(missing(reference, why)));
+    }
+
     /** Evicts unused images if something else has filled the disk, and syncs the new ones. On any thread that may block. */
     public void tend() throws IOException {
         folder.makeRoom();
@@ -129,7 +152,7 @@ public final class Images {
         waiters.add(then);
         if (waiters.size() == 1 && !fetches.add(ref, () -> fetch(name, ref, waiters))) {
             waiting.remove(name);
-            then.accept(missing(name.reference(), "too many fetches wait for its registry"));
+            then.accept(missing(name.reference(), QUEUE_IS_FULL));
         }
     }
 
@@ -154,7 +177,7 @@ public final class Images {
                 folder.release(digest);
             });
         } catch (IOException | RuntimeException | Error e) {
-            String why = e instanceof IOException ? e.getMessage() : e.toString();
+            String why = causeOf(e);
             // Short, since a beat carries only the start of the cause.
             String what = pinned == null ? reference : "%s, pinned to sha256:%.12s,".formatted(reference, pinned);
             thread.execute(() -> {
@@ -208,6 +231,10 @@ public final class Images {
         }
         LOG.log(INFO, "fetching the image " + reference);
         return folder.add(digest, (bundle, watch) -> tools.fetch(ref, digest, bundle, watch));
+    }
+
+    private static @Nullable String causeOf(Throwable failure) {
+        return failure instanceof IOException ? failure.getMessage() : failure.toString();
     }
 
     private static Missing missing(String reference, @Nullable String why) {

@@ -71,6 +71,11 @@ public interface RunKind {
         return false;
     }
 
+    /** Ends the run: cleanly once it has {@linkplain LiveRun#imageIs said} which build its image names now. It fetches nothing. */
+    default void lookUpTag(LiveRun live) {
+        live.ended(Ending.exited(0));
+    }
+
     /** Ends the run: cleanly if a start would need no fetch. */
     default void lookForImage(LiveRun live) {
         live.ended(Ending.exited(0));

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an app's definition asks of a run. Where it asks nothing, the box's flags decide.
  *
- * @param digest in hexadecimal: what the image named when this version first served
+ * @param digest in hexadecimal: the build of its image that this version has
  * @param variables with its secrets in the clear
  * @param stopTimeoutMillis in place of the box's. A guard of format 3 ignores it.
  */

@@ -24,10 +24,24 @@ public interface AppTenure {
 
     /** What a read of the app's state gives. */
     sealed interface State {
-        /** @param bytes null before the app's first commit */
-        record Known(byte @Nullable [] bytes, Definition definition) implements State {
+        /**
+         * @param bytes null before the app's first commit
+         * @param fallback as in {@link NextRun}
+         */
+        record Known(
+                byte @Nullable [] bytes,
+                Definition definition,
+                @Nullable Definition fallback) implements State {
             public Known(byte @Nullable [] bytes) {
                 this(bytes, Definition.NONE);
+            }
+
+            public Known(byte @Nullable [] bytes, Definition definition) {
+                this(bytes, definition, null);
+            }
+
+            public NextRun nextRun() {
+                return new NextRun(definition, fallback);
             }
         }
 
@@ -112,22 +126,19 @@ public interface AppTenure {
     /** The app has started on this box, in that version. */
     void started(long version);
 
-    /** A run of that version has become ready, so a rollback may return to it. It is stored once, with its image's digest. */
+    /** A run of that version has become ready, or has finished its job. So a rollback may return to it. */
     default void served(Definition definition) {}
 
-    /** Done, on any thread, once the bucket has what {@link #served} said, or the box rides out an outage. Never if the slot is lost. */
-    default void awaitPin(Runnable done) {
-        done.run();
+    /** That version has failed to start, and its fallback has then started here. So the next runs are of the fallback, on any box. */
+    default void failed(Definition definition, String cause) {}
+
+    /**
+     * Stores the digest of a version that lacked one. Answers, on any thread, with the version as it may be started: once the bucket has
+     * a digest for it, and never if the app leaves first.
+     */
+    default void pin(Definition found, Consumer<Definition> stored) {
+        stored.accept(found);
     }
-
-    /** A run of that version is being ended for a deploy. Unless that succeeds, it is the next to be started, on any box. */
-    default void makesWay(Definition run) {}
-
-    /** A run has ended, for neither a deploy nor a move. So it does not come back. */
-    default void ranOut() {}
-
-    /** A run has become ready that is no deploy's trial. Until then, one that made way is still owed. */
-    default void cameBack() {}
 
     /** The app has no run, request or commit here. Call it on the thread that admits requests, and use this no more. */
     void forget();

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
@@ -103,27 +102,22 @@ public interface Apps {
     default void wake(AppTenure app, Want reason, int perMinute) {}
 
     /** The app's definition has changed, for its next run. A run that may no longer be on this box has ended once this is done. */
-    default void redefine(AppTenure app, Definition next, Runnable done) {
+    default void redefine(AppTenure app, NextRun next, Runnable done) {
         done.run();
     }
 
     /**
      * Fetches what that version needs, ends the app's run at a quiet moment, and starts one of that version. Answers with nothing
      * once that is ready. Otherwise it answers with why not, once no run of that version is left, and the app goes on as its state then says.
-     *
-     * @param buildToTry from the digest that the fetch finds to the one that is to run
      */
-    default void deploy(
-            AppTenure app,
-            Definition next,
-            UnaryOperator<String> buildToTry,
-            Consumer<Optional<DeployFailure>> failure) {
+    default void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
+
         restart(app, () -> failure.accept(Optional.empty()));
     }
 
-    /** Answers with the version of the app's run, if it has one that is not ending. */
-    default void findRun(AppTenure app, Consumer<Optional<Definition>> version) {
-        version.accept(Optional.empty());
+    /** Asks which build that definition's image names now, and fetches nothing. It answers within a time limit. */
+    default void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+        answer.accept(new ImageLookup.Found(null));
     }
 
     /** Whether the secrets of both open on this box, with the same keys and to the same values. */

@@ -13,7 +13,6 @@ import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.DeathChain;
-import lamplighter.protocol.state.binding.DefinitionEdit.Served;
 import lamplighter.protocol.state.binding.SavedState;
 import org.jspecify.annotations.Nullable;
 
@@ -210,37 +209,18 @@ final class HeldApp implements AppTenure {
             ownership.context().scheduler().execute(() -> ownership.trials().isReady(this));
         }
         if (definition.version() > 0) {
-            note(Served.ready(app, definition));
+            ownership.context().scheduler().execute(() -> holding.definitions().served(app, definition));
         }
     }
 
     @Override
-    public void awaitPin(Runnable done) {
-        ownership.context().scheduler().execute(() -> holding.definitions().awaitPin(app.id(), done));
+    public void failed(Definition definition, String cause) {
+        ownership.context().scheduler().execute(() -> holding.definitions().failed(app, definition, cause));
     }
 
     @Override
-    public void makesWay(Definition run) {
-        note(Served.madeWay(app, run));
-    }
-
-    @Override
-    public void ranOut() {
-        holding.definitions().ranOut(this);
-    }
-
-    @Override
-    public void cameBack() {
-        holding.definitions().cameBack(this);
-    }
-
-    /** Whether its latest start is over. */
-    boolean wasReady() {
-        return readyAt != null;
-    }
-
-    private void note(Served edit) {
-        ownership.context().scheduler().execute(() -> holding.definitions().note(edit));
+    public void pin(Definition found, Consumer<Definition> stored) {
+        ownership.context().scheduler().execute(() -> holding.definitions().pin(this, found, stored));
     }
 
     /**

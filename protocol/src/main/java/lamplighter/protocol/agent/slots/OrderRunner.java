@@ -122,7 +122,7 @@ final class OrderRunner {
             case Order.Restart(AppId _, String _, Order.Lull(AppId id, boolean urgent)) ->
                 ifHeld(id, done, app -> awaitLull(order, app, urgent, done));
             case Order.Restart restart ->
-                ifHeld(restart.app(), done, app -> holding.definitions().restart(app, done));
+                ifHeld(restart.app(), done, app -> ownership.apps().restart(app, done));
             case Order.Define define -> holding.definitions().define(define, done);
             case Order.Deploy deploy -> holding.definitions().deploy(deploy, done);
             case Order.Fence fence -> fence(fence, done);
@@ -213,7 +213,7 @@ final class OrderRunner {
                         app,
                         () -> ownership.context().scheduler().execute(() -> {
                             app.end();
-                            holding.definitions().leaves(app.app().id(), done);
+                            done.run();
                         }));
     }
 }

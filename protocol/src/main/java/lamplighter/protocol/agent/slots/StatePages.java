@@ -62,7 +62,8 @@ final class StatePages implements StateTree.Pages {
     static AppTenure.State asRead(SavedState state) {
         return state.lost() || !state.versions().mayRun()
                 ? new AppTenure.State.Lost()
-                : new AppTenure.State.Known(state.bytes(), state.versions().next());
+                : new AppTenure.State.Known(
+                        state.bytes(), state.versions().next(), state.versions().fallback());
     }
 
     PageCache cache() {

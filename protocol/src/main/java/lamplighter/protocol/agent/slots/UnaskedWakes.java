@@ -37,7 +37,7 @@ import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wakes one holding's always-on and scheduled apps, and the runs that made way for a deploy. It makes each a route from the catalog, as an edge would, and has the holding
+ * Wakes one holding's always-on and scheduled apps. It makes each a route from the catalog, as an edge would, and has the holding
  * admit that. So fences and generations hold as they do for requests. A route is kept until its app is fenced, so a wake needs no bucket.
  *
  * <p>The binding's branches say whether the slot has any such app. If it has none, nothing is read and no timer runs.
@@ -72,8 +72,6 @@ final class UnaskedWakes {
 
         /** Whether the apps have been told to keep it running, since it was last able to run. */
         boolean isOn;
-
-        boolean returns;
 
         Sleeper(AppRef app) {
             this.app = app;
@@ -143,14 +141,13 @@ final class UnaskedWakes {
 
     private void wakeIfDue(Sleeper sleeper, StoreTime now) {
         boolean isTime = sleeper.due != null && !sleeper.due.since(now).isPositive();
-        boolean turnsOn = !sleeper.isOn
-                && (sleeper.returns || sleeper.definition.alwaysOn().orElse(false));
+        boolean turnsOn = !sleeper.isOn && sleeper.definition.alwaysOn().orElse(false);
         if (sleeper.route == null || !(isTime || turnsOn)) {
             return;
         }
         HeldApp app = holding.keep(sleeper.route.app());
         if (holding.admit(sleeper.route) != null) {
-            ownership.apps().wake(app, isTime ? Want.SCHEDULE : sleeper.returns ? Want.RETURN : Want.ALWAYS_ON, WORTH);
+            ownership.apps().wake(app, isTime ? Want.SCHEDULE : Want.ALWAYS_ON, WORTH);
             sleeper.isOn = true;
             sleeper.plan(now, Duration.ZERO);
         }
@@ -229,10 +226,9 @@ final class UnaskedWakes {
                     sleeper.due = sleeper.plannedAt;
                 }
             }
-            boolean returns = state.versions().returning() != null;
-            sleeper.isOn &=
-                    definition.version() == sleeper.definition.version() && returns == sleeper.returns && !state.lost();
-            sleeper.returns = returns;
+
+            sleeper.isOn &= definition.version() == sleeper.definition.version() && !state.lost();
+
             sleeper.definition = definition;
             if (state.lost()) {
                 sleepers.remove(id); // It is found again when it is given a state.

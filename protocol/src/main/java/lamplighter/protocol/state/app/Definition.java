@@ -1,5 +1,6 @@
 package lamplighter.protocol.state.app;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import lamplighter.protocol.kernel.Quantities;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * box's flags decide.
  *
  * @param version 0 for an app that has never been given one
- * @param digest of the image on which this version first served, so that every later run of it has the same code
+ * @param digest of its image, so that every run of it has the same code
  */
 public record Definition(
         long version,
@@ -38,11 +40,28 @@ public record Definition(
         var changed = new TreeMap<>(keys);
         changed.putAll(changes);
         changed.values().removeIf(String::isEmpty);
-        return new Definition(next, changed, changes.containsKey("image") ? null : digest);
+        String image = changes.get("image");
+        return new Definition(next, changed, image == null ? digest : digestIn(image));
+    }
+
+    private static @Nullable String digestIn(String image) {
+        Matcher parts = DefinitionKeys.IMAGE_IN_REGISTRY.matcher(image);
+        return parts.matches() ? parts.group("digest") : null;
     }
 
     public Definition pinnedTo(@Nullable String imageDigest) {
         return new Definition(version, keys, imageDigest);
+    }
+
+    /** Whether a box has yet to look up which build its image is. A root folder has no digest. */
+    public boolean lacksDigest() {
+        return digest == null
+                && image().filter(image -> !image.startsWith("rootfs:")).isPresent();
+    }
+
+    /** With the other's sealed secrets in place of those of the same names. */
+    public Definition withSecretsOf(Definition other) {
+        return with(version, Maps.filterKeys(other.keys, key -> key.startsWith(DefinitionKeys.SECRET)));
     }
 
     /** Whether the two differ in nothing but their numbers. */
@@ -50,10 +69,20 @@ public record Definition(
         return keys.equals(other.keys) && Objects.equals(digest, other.digest);
     }
 
-    /** Whether nothing shows that it differs. Secrets that were sealed apart may have one value, and a tag may not have moved. */
-    public boolean mayRepeat(Definition other) {
-        return (digest == null || digest.equals(other.digest))
-                && DefinitionKeys.withSecretsHidden(keys).equals(DefinitionKeys.withSecretsHidden(other.keys));
+    /** Whether a run of one is a run of the other: they differ at most in where and when the app runs. */
+    public boolean startsAs(Definition other) {
+        return runKeys().equals(other.runKeys()) && Objects.equals(digest, other.digest);
+    }
+
+    /** This version's run, where and when the other says. Those keys hold for a run of any version. */
+    Definition placedAs(Definition other) {
+        var placed = new TreeMap<>(runKeys());
+        placed.putAll(Maps.filterKeys(other.keys, DefinitionKeys::holdsAtOnce));
+        return new Definition(version, placed, digest);
+    }
+
+    private Map<String, String> runKeys() {
+        return Maps.filterKeys(keys, key -> !DefinitionKeys.holdsAtOnce(key));
     }
 
     /** Whether it is woken with no visitor. */

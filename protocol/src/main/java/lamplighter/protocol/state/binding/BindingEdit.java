@@ -211,7 +211,7 @@ public final class BindingEdit {
     /** A deploy ends once, so this changes nothing after its owner's own verdict. */
     private void endDeploy(Order order, Versions.Ending ending, String why) {
         if (order instanceof Order.Deploy deploy) {
-            edit(new DefinitionEdit.EndDeploy(deploy.app(), ending, why, null));
+            edit(new DefinitionEdit.EndDeploy(deploy.app(), ending, why));
         }
     }
 

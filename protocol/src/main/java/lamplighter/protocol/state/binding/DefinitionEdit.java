@@ -1,5 +1,6 @@
 package lamplighter.protocol.state.binding;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.protocol.state.app.AppRef;
@@ -27,8 +28,10 @@ public sealed interface DefinitionEdit {
             case Replace replace -> replace.versions();
             case SetNext set -> before.set(set.next());
             case BeginDeploy begin -> before.beginDeploy(begin.next());
-            case EndDeploy end -> before.endDeploy(end.ending(), end.cause(), end.fault());
-            case Served served -> served.noteIn(before);
+            case EndDeploy end -> before.endDeploy(end.ending(), end.cause());
+            case Served served -> before.served(served.definition());
+            case Pinned pinned -> before.pinned(pinned.found());
+            case Failed failed -> before.failed(failed.run(), failed.cause());
         };
     }
 
@@ -39,41 +42,23 @@ public sealed interface DefinitionEdit {
     record BeginDeploy(AppRef app, Versions.Attempt next) implements DefinitionEdit {}
 
     record EndDeploy(
-            AppRef app, Versions.Ending ending, @Nullable String cause, Versions.@Nullable Fault fault)
-            implements DefinitionEdit {}
-
-    /** @param news what else there is to say of a version that has served. To 0.6.0, which skips it, the rest is true as well. */
-    record Served(
-            AppRef app, Definition definition, @Nullable News news) implements DefinitionEdit {
-        public enum News {
-            MADE_WAY,
-            RETURNED,
-            REPEATED
-        }
-
-        public static Served ready(AppRef app, Definition run) {
-            return new Served(app, run, null);
-        }
-
-        public static Served madeWay(AppRef app, Definition run) {
-            return new Served(app, run, News.MADE_WAY);
-        }
-
-        public static Served returned(AppRef app, Definition run) {
-            return new Served(app, run, News.RETURNED);
-        }
-
-        public static Served repeated(AppRef app, Definition version) {
-            return new Served(app, version, News.REPEATED);
-        }
-
-        private Versions noteIn(Versions before) {
-            return switch (news) {
-                case null -> before.served(definition);
-                case MADE_WAY -> before.madeWay(definition);
-                case RETURNED -> before.returned();
-                case REPEATED -> before.repeated(definition.version());
-            };
+            AppRef app, Versions.Ending ending, @Nullable String cause) implements DefinitionEdit {
+        /** With any other value, a node of 0.6.1 may take a failure to undo the current version too. */
+        @JsonProperty
+        String fault() {
+            return "BOX";
         }
     }
+
+    record Served(AppRef app, Definition definition) implements DefinitionEdit {}
+
+    /**
+     * What the next start would find out again. It goes straight into the app's page, or is dropped. So it never lies in a stored
+     * binding, where a node of 0.6.1 could not read it.
+     */
+    sealed interface Finding extends DefinitionEdit {}
+
+    record Pinned(AppRef app, Definition found) implements Finding {}
+
+    record Failed(AppRef app, Definition run, String cause) implements Finding {}
 }

@@ -84,19 +84,11 @@ public sealed interface Order {
     /** Takes a lost page out of the tree, once the binding has all that its apps need. Until then, any app whose id falls in it is lost. */
     record WriteOff(Branch page) implements Order {}
 
-    /**
-     * Takes up the app's definition, which the write that placed this order has changed.
-     *
-     * @param movesForDeploy true before a deploy moves the app, which may end its run, and false once that deploy has failed and is undone
-     */
-    record Define(AppId app, String request, @Nullable Boolean movesForDeploy) implements Order {
-        public Define(AppId app, String request) {
-            this(app, request, null);
-        }
-    }
+    /** Takes up the app's definition, which has been changed. */
+    record Define(AppId app, String request) implements Order {}
 
     /**
-     * Tries the version that the write which placed this order has named. The write that takes it out says how that ended.
+     * Carries out the {@linkplain lamplighter.protocol.state.app.Versions#deploying change} that came with this order. The write that takes it out says how that ended.
      *
      * @param offset the app's, so that it can be started with no visitor
      */

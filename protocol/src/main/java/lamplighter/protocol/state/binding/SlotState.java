@@ -137,7 +137,9 @@ public record SlotState(
         return new SlotState(
                 left,
                 root,
-                edits.stream().filter(edit -> !apps.contains(edit.app().id())).toList(),
+                edits.stream()
+                        .filter(edit -> !apps.contains(edit.app().id()) && !(edit instanceof DefinitionEdit.Finding))
+                        .toList(),
                 writtenOff.stream().filter(page -> !apps.contains(page.first())).toList());
     }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import lamplighter.apps.RunTenure;
@@ -18,7 +19,6 @@ import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
-import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Row;
@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A definition changes only as a command asked, from the version before it, so no change is lost and a failed deploy changes
- * nothing, unless it was the first trial of what had been set. A command is confirmed only once its version is stored. From then on no run starts with an older version, and after a deploy none goes on. Only the run that a deploy ended {@linkplain ReturningRun comes back} as it was.
+ * nothing. A version has one digest, which every run of it has. A command is confirmed only once its version is stored. From then on no
+ * run starts with an older version, and after a deploy none goes on. Only if a start of the newer one has failed may the last that served
+ * run instead.
  */
 final class DefinitionsHold extends Checker {
     private record Stored(Definition definition, long until) {}
@@ -46,12 +48,10 @@ final class DefinitionsHold extends Checker {
         Definition confirmed = Definition.NONE;
         int slot;
         boolean mayBeLost;
-        final ReturningRun returning = new ReturningRun();
-
-        /** The version of the last deploy that was the first trial of what had been set. */
-        long firstTrial;
-
         boolean lossAccepted;
+
+        /** The newest version that is stored as having served. */
+        long lastServed;
 
         /** That version, and those that were stored after it. */
         List<Definition> from(Definition first) {
@@ -63,6 +63,8 @@ final class DefinitionsHold extends Checker {
 
     private final Map<String, List<DefinitionCommand>> asked = new LinkedHashMap<>();
     private final Map<AppId, Lineage> lineages = new HashMap<>();
+    private final Map<AppId, List<Definition>> neverReady = new HashMap<>();
+
     /** For each app, what concerns a run of every version that has had one, and could have served. */
     private final Map<AppId, Set<Map<String, String>>> tried = new HashMap<>();
 
@@ -85,41 +87,13 @@ final class DefinitionsHold extends Checker {
             AppRow app = history.catalog().app(name);
             if (app != null && app.slot() == after.slot()) {
                 follow(writer, app, after);
-                Stream.concat(before.orders().stream(), after.orders().stream())
-                        .filter(order -> mayEndARunOf(app.id(), order))
-                        .forEach(order -> noteAwake(app, order, before.generation()));
-                Lineage lineage = lineages.get(app.id());
-                if (lineage != null
-                        && before.orders().stream()
-                                .anyMatch(order -> order instanceof Order.Restart restart
-                                        && restart.app().equals(app.id())
-                                        && !after.orders().contains(order))) {
-                    lineage.returning.restarted();
-                }
             }
         }
     }
 
-    private static boolean mayEndARunOf(AppId app, Order order) {
-        return switch (order) {
-            case Order.Deploy deploy -> deploy.app().id().equals(app);
-            case Order.Define define -> define.app().equals(app) && Boolean.TRUE.equals(define.movesForDeploy());
-            default -> false;
-        };
-    }
-
-    /** A dead owner's run, which is only frozen, is none that the order can end. */
-    private void noteAwake(AppRow app, Order order, long generation) {
-        Lineage lineage = lineages.get(app.id());
-        if (lineage != null) {
-            fleet.boxes().stream()
-                    .flatMap(box -> box.agent().apps().awake().stream())
-                    .filter(run -> run.app().id().equals(app.id())
-                            && run.slot().slot() == app.slot()
-                            && run.slot().generation() >= generation
-                            && run.definition().version() < lineage.current.version())
-                    .forEach(run -> lineage.returning.foundAwake(order, run, lineage.current.version()));
-        }
+    @Override
+    public void neverReady(RunTenure run) {
+        neverReady.computeIfAbsent(run.app().id(), _ -> new ArrayList<>()).add(run.definition());
     }
 
     @Override
@@ -128,8 +102,13 @@ final class DefinitionsHold extends Checker {
             AppRow was = AppRow.among(rows);
             AppRow app = history.catalog().app(name);
             Binding binding = app == null ? null : history.binding(app.slot());
-            if (app != null && (was == null || !was.id().equals(app.id()))) {
-                lineages.remove(app.id()); // An import may give a new app the id of a deleted one.
+            boolean isAnother = app == null || was == null || !was.id().equals(app.id());
+            if (was != null && was.isDeleting() && isAnother) {
+                lineages.remove(
+                        was.id()); // A catalog that goes back may bring the row back, but what was deleted stays so.
+            }
+            if (app != null && isAnother) {
+                lineages.remove(app.id());
             } else if (app != null && asked.containsKey(name) && binding != null) {
                 follow(writer, app, binding);
             }
@@ -174,6 +153,7 @@ final class DefinitionsHold extends Checker {
         AppRow row = history.catalog().app(app.id());
         if (history.soundSince() > givenAt || row == null || row.isDeleting() || asksForNothing(command)) {
             return;
+
         } else if (lineage == null) {
             throw broken("'%s' was confirmed, and nothing was written".formatted(command));
         } else if (lineage.mayBeLost) {
@@ -214,40 +194,35 @@ final class DefinitionsHold extends Checker {
         Lineage lineage = lineages.get(run.app().id());
         int slot = run.slot().slot();
         Harm harm = history.harm();
-        if (lineage != null && definition.version() > lineage.current.version()) {
-            lineage.returning.trialBegan();
-        }
-        if (lineage != null
-                && definition.version() < lineage.confirmed.version()
-                && !returnsAfterADeploy(lineage, run)
-                && !isDeceived(agent)
-                && !isRestoring()
-                && !isGivenUp(lineage)
-                && !harm.tookBack(slot)
-                && !harm.tookBack(lineage.slot)
-                && !(harm.toCatalog() && slot != lineage.slot)) {
+        if (lineage == null
+                || isDeceived(agent)
+                || isRestoring()
+                || isGivenUp(lineage)
+                || harm.tookBack(slot)
+                || harm.tookBack(lineage.slot)
+                || (harm.toCatalog() && slot != lineage.slot)) {
+            return;
+        } else if (definition.version() < lineage.confirmed.version() && !isFallback(lineage, run)) {
             throw broken("%s started %s with %s, but %s was confirmed"
                     .formatted(agent.machine(), run.app(), definition, lineage.confirmed));
         }
+        // Other apps have no images, so nothing is fetched for them.
+        if (fleet.spec().realApps() && definition.lacksDigest()) {
+            throw broken("%s started %s with %s".formatted(agent.machine(), run.app(), definition));
+        } else if (definition.version() == lineage.current.version()
+                && !lineage.mayBeLost
+                && !definition.lacksDigest()
+                && !Objects.equals(definition.digest(), lineage.current.digest())) {
+            throw broken("%s started %s with %s, but the bucket has %s"
+                    .formatted(agent.machine(), run.app(), definition, lineage.current));
+        }
     }
 
-    private boolean returnsAfterADeploy(Lineage lineage, RunTenure run) {
-        Binding binding = history.binding(run.slot().slot());
-        return binding != null
-                && lineage.returning.mayStart(
-                        run,
-                        lineage.confirmed.version(),
-                        history.roster().classOf(binding.slot()).constraint().equals(lineage.current.constraint()),
-                        history.states().versionsIn(binding, run.app().id()));
-    }
-
-    private boolean takesBackAFailedSet(AppRow app, Definition last, long firstTrial, Versions versions) {
-        Definition next = versions.current();
-        return next.version() == firstTrial + 1
-                && versions.log().stream()
-                        .anyMatch(end -> end.ending() == Versions.Ending.FAILED && end.version() == firstTrial)
-                && next.constraint().equals(last.constraint())
-                && mayHaveServed(app, next);
+    private boolean isFallback(Lineage lineage, RunTenure run) {
+        List<Definition> failed = neverReady.getOrDefault(run.app().id(), List.of());
+        return run.definition().version() >= lineage.lastServed
+                && lineage.from(lineage.confirmed).stream()
+                        .anyMatch(wanted -> failed.stream().anyMatch(wanted::startsAs));
     }
 
     /** An app with no definition is taken to have served without one. */
@@ -284,13 +259,30 @@ final class DefinitionsHold extends Checker {
             }
             if (next.version() <= last.version()
                     || !(successors(app, bases, next.version()).contains(next.pinnedTo(null))
-                            || isRollback(app, next)
-                            || takesBackAFailedSet(app, last, lineage.firstTrial, versions))) {
+                            || isRollback(app, next))) {
                 throw broken(
                         "%s took %s from %s to %s, which nobody asked for".formatted(writer, app.name(), last, next));
             }
         }
+        if (!lineage.mayBeLost) {
+            checkDigest(writer, app, lineage, next);
+        }
         advance(lineage, versions);
+    }
+
+    /** Only a new app may lack one, and then the versions that inherit its image. */
+    private void checkDigest(Uplink writer, AppRow app, Lineage lineage, Definition next) {
+        Definition last = lineage.current;
+        boolean isWrong = next.version() == last.version()
+                ? last.digest() != null && !last.digest().equals(next.digest())
+                : next.lacksDigest()
+                        && !app.isBeingCreated()
+                        && lineage.from(Definition.NONE).stream()
+                                .noneMatch(
+                                        one -> one.lacksDigest() && one.image().equals(next.image()));
+        if (isWrong) {
+            throw broken("%s took %s from %s to %s, with a wrong digest".formatted(writer, app.name(), last, next));
+        }
     }
 
     /** What one more of the commands so far could make of any of these. A deploy needs a release that starts. */
@@ -315,13 +307,8 @@ final class DefinitionsHold extends Checker {
     }
 
     private void advance(Lineage lineage, Versions versions) {
-        Versions.Attempt trial = versions.deploying();
-        if (trial != null
-                && versions.status() == Versions.Status.UNTRIED
-                && trial.definition().keys().equals(versions.current().keys())
-                && List.of().equals(trial.given())) {
-            lineage.firstTrial = trial.definition().version();
-        }
+        lineage.lastServed =
+                versions.kept().stream().findFirst().orElse(Definition.NONE).version();
         everStored.add(versions.current().keys());
         if (!versions.current().equals(lineage.current)) {
             lineage.earlier.add(new Stored(lineage.current, now()));

@@ -3,9 +3,11 @@ package lamplighter.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.operator.hosts.Assignment;
@@ -14,6 +16,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.HostCommand;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
@@ -22,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A customer keeps what it was given, and is given nothing of another's (rules 16 and 21). A hostname changes hands, and an app is
  * deleted, only by a command that asks for it, and that first read the catalog after the hostname was last given out or the app
- * was made. A hostname joins an app that exists only by that app's id, or on the operator's word.
+ * was made. A hostname joins an app that exists only by that app's id, or on the operator's word. A creation
+ * that names an image may take its unfinished app away again.
  */
 final class GrantsKept extends Checker {
     private final Map<String, Long> grantedAt = new HashMap<>();
     private final Map<AppId, Long> madeAt = new HashMap<>();
+    private final Set<String> createdWithAnImage = new HashSet<>();
     private long blindSince = Long.MAX_VALUE;
 
     GrantsKept(SimulatedFleet fleet, BucketHistory history) {
@@ -46,6 +51,13 @@ final class GrantsKept extends Checker {
                 .map(history.catalog()::app)
                 .filter(Objects::nonNull)
                 .forEach(app -> madeAt.putIfAbsent(app.id(), now()));
+    }
+
+    @Override
+    public void asked(DefinitionCommand command) {
+        if (command.verb() == DefinitionCommand.Verb.CREATE && command.keys().containsKey("image")) {
+            createdWithAnImage.add(command.app());
+        }
     }
 
     @Override
@@ -103,6 +115,7 @@ final class GrantsKept extends Checker {
     private void checkDeletion(Uplink writer, @Nullable AppRow was) {
         if (was != null
                 && isDeleted(was)
+                && !(was.isBeingCreated() && createdWithAnImage.contains(was.name()))
                 && readSince(writer, madeAt.getOrDefault(was.id(), 0L)).stream()
                         .noneMatch(command -> was.name().equals(command.deleted()))) {
             throw broken(

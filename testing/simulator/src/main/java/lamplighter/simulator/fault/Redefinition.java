@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Command;
@@ -22,6 +23,9 @@ public enum Redefinition implements Fault {
     BROKEN_DEPLOY,
     /** Its runs take their boxes down, and those start again. */
     HARMFUL_DEPLOY,
+    /** For the next run. It may be one that does not start. */
+    SET_IMAGE,
+    /** To the version before, or to one by its number. */
     ROLL_BACK,
     DECLARE_SIZE,
     /** To pools, a label, a preference, something that no box has, or nothing. */
@@ -36,7 +40,7 @@ public enum Redefinition implements Fault {
     RIVAL_DEFINITIONS;
 
     private static final List<Redefinition> SINGLE =
-            List.of(SET_VARIABLE, DEPLOY, BROKEN_DEPLOY, ROLL_BACK, CONSTRAIN, SET_ALWAYS_ON, SET_SCHEDULE);
+            List.of(SET_VARIABLE, DEPLOY, BROKEN_DEPLOY, SET_IMAGE, ROLL_BACK, CONSTRAIN, SET_ALWAYS_ON, SET_SCHEDULE);
 
     @Override
     public void strike(FaultSchedule schedule) {
@@ -55,7 +59,7 @@ public enum Redefinition implements Fault {
                 for (int rivals = random.between(1, 2); rivals > 0; rivals--) {
                     var keys = new HashMap<String, String>();
                     random.someOf(
-                                    List.of(SET_VARIABLE, DEPLOY, CONSTRAIN, SET_ALWAYS_ON, SET_SCHEDULE),
+                                    List.of(SET_VARIABLE, DEPLOY, SET_IMAGE, CONSTRAIN, SET_ALWAYS_ON, SET_SCHEDULE),
                                     random.between(0, 3))
                             .forEach(kind -> keys.putAll(kind.keys(schedule)));
                     changes.send(new DefinitionCommand(Verb.CREATE, app, keys));
@@ -108,7 +112,8 @@ public enum Redefinition implements Fault {
                 }
             }
             default -> {
-                var command = new DefinitionCommand(verb(schedule), app, keys(schedule));
+                Long to = this == ROLL_BACK && random.nextBoolean() ? Long.valueOf(random.nextInt(4)) : null;
+                var command = new DefinitionCommand(verb(schedule), app, new TreeMap<>(keys(schedule)), to);
                 changes.send(command);
                 if (random.chance(0.2)) {
                     schedule.during(random.seconds(0.1, 20), () -> changes.send(command));
@@ -135,8 +140,9 @@ public enum Redefinition implements Fault {
             case BROKEN_DEPLOY ->
                 Map.of(
                         "image",
-                        random.oneOf(List.of(Release.CRASHES, Release.NEVER_LISTENS, Release.MISSING))
+                        random.oneOf(List.of(Release.CRASHES, Release.NEVER_LISTENS, Release.MISSING, Release.UNKNOWN))
                                 .image(unique));
+            case SET_IMAGE -> (random.chance(0.7) ? DEPLOY : BROKEN_DEPLOY).keys(schedule);
             case CONSTRAIN ->
                 random.oneOf(List.of(
                         Map.of("pools", pool),

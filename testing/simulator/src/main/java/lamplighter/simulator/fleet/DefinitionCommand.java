@@ -10,9 +10,18 @@ import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
+import org.jspecify.annotations.Nullable;
 
-/** A change to an app's definition, as it was asked for. */
-public record DefinitionCommand(Verb verb, String app, SortedMap<String, String> keys) implements ApiChange {
+/**
+ * A change to an app's definition, as it was asked for.
+ *
+ * @param to the version that a rollback names
+ */
+public record DefinitionCommand(
+        Verb verb,
+        String app,
+        SortedMap<String, String> keys,
+        @Nullable Long to) implements ApiChange {
     public enum Verb {
         CREATE,
         SET,
@@ -23,7 +32,7 @@ public record DefinitionCommand(Verb verb, String app, SortedMap<String, String>
     private static final Duration DEPLOY_LIMIT = Duration.ofSeconds(90);
 
     public DefinitionCommand(Verb verb, String app, Map<String, String> keys) {
-        this(verb, app, new TreeMap<>(keys));
+        this(verb, app, new TreeMap<>(keys), null);
     }
 
     @Override
@@ -35,7 +44,7 @@ public record DefinitionCommand(Verb verb, String app, SortedMap<String, String>
             case CREATE -> definitions.create(app, keys);
             case SET -> definitions.set(app, keys);
             case DEPLOY -> definitions.deploy(app, keys, DEPLOY_LIMIT);
-            case ROLLBACK -> definitions.rollback(app, DEPLOY_LIMIT);
+            case ROLLBACK -> definitions.rollback(app, to, DEPLOY_LIMIT);
         };
         // Outside the future, which would swallow a violation.
         return result.thenAccept(defined -> machine.world
@@ -45,6 +54,6 @@ public record DefinitionCommand(Verb verb, String app, SortedMap<String, String>
 
     @Override
     public String toString() {
-        return "apps %s %s %s".formatted(verb, app, keys);
+        return "apps %s %s %s".formatted(verb, app, to == null ? keys : "--to " + to);
     }
 }

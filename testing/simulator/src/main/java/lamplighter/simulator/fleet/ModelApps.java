@@ -21,6 +21,7 @@ import lamplighter.apps.RunTenure;
 import lamplighter.apps.StartQueue;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -92,12 +93,15 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
             @Override
             public void fetch(
                     AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+                if (definition.lacksDigest()) {
+                    resolved.accept(latestBuild());
+                }
                 fetch.run(app, definition, ended);
             }
 
             @Override
             public void look(AppRef app, Definition definition, Consumer<Boolean> isAtHand) {
-                if (Release.of(definition) == Release.MISSING) { // This start will fail.
+                if (!Release.of(definition).canBeFetched()) { // This start will fail.
                     machine.fleet.observer().mayMove(app.name());
                 }
                 isAtHand.accept(hasImage(app, definition));
@@ -259,8 +263,23 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         return run;
     }
 
+    /** Somebody pushes to every tag between any two lookups. */
+    @Override
+    public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
+        traffic.after(
+                random.seconds(0.001, 0.3),
+                () -> answer.accept(
+                        Release.of(definition) == Release.UNKNOWN
+                                ? new ImageLookup.Missing("the registry has no such tag")
+                                : new ImageLookup.Found(latestBuild())));
+    }
+
+    private String latestBuild() {
+        return "pushed-at-" + timeline.now();
+    }
+
     boolean hasImage(AppRef app, Definition definition) {
-        return Release.of(definition) != Release.MISSING
+        return Release.of(definition).canBeFetched()
                 && (machine.fleet.costOf(app.name()).fetch().isZero()
                         || machine.images.contains(imageOf(app, definition)));
     }

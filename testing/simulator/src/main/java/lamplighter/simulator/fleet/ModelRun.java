@@ -365,6 +365,9 @@ final class ModelRun implements AppRun {
     private void exit(Exit how, String why) {
         if (!gone) {
             trace("is gone: " + why);
+            if (startingSince != null) {
+                fleet.observer().neverReady(app);
+            }
             gone = true;
             share.close();
             apps.ended(app.slot(), this);

@@ -69,6 +69,9 @@ public interface Observer {
     /** The operator has asked for the app to be moved, or it has failed to start. */
     default void mayMove(String app) {}
 
+    /** The run has ended before it was ready. */
+    default void neverReady(RunTenure run) {}
+
     default void confirmed(HostCommand command) {}
 
     default void asked(DefinitionCommand command) {}

@@ -168,6 +168,13 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void neverReady(RunTenure run) {
+        for (Observer observer : all) {
+            observer.neverReady(run);
+        }
+    }
+
+    @Override
     public void mayMove(String app) {
         for (Observer observer : all) {
             observer.mayMove(app);

@@ -9,8 +9,10 @@ public enum Release {
     /** It exits at the end of its start. */
     CRASHES,
     NEVER_LISTENS,
-    /** No registry has it. */
+    /** Its tag can be looked up, but no registry has its layers. */
     MISSING,
+    /** No registry has its tag. */
+    UNKNOWN,
     /** Soon after it has started, its box goes down. */
     HARMFUL;
 
@@ -24,6 +26,10 @@ public enum Release {
 
     public String image(String name) {
         return name + ":" + this;
+    }
+
+    boolean canBeFetched() {
+        return this != MISSING && this != UNKNOWN;
     }
 
     public boolean starts() {

@@ -1,0 +1,124 @@
+package lamplighter.operator.apps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import lamplighter.protocol.state.app.Versions;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Changes to a definition whose caller gives a precondition or a request id. */
+class ConditionalDefinitionsTest extends DefinedFleet {
+    interface Change extends Function<AppDefinitions, CompletableFuture<AppDefinitions.Defined>> {}
+
+    ConditionalDefinitionsTest() {
+        deploy("command=v1");
+        deploy("command=v2");
+    }
+
+    static Stream<Named<Change>> changes() {
+        return Stream.of(
+                Named.of("a set of a secret", by -> by.set(SHOP, keys("secret.KEY=1"))),
+                Named.of("a set of a tag", by -> by.set(SHOP, keys("image=shop"))),
+                Named.of("a set that changes nothing", by -> by.set(SHOP, keys("command=v2"))),
+                Named.of("a deploy", by -> by.deploy(SHOP, keys("command=v3"), LIMIT)),
+                Named.of("a rollback", by -> by.rollback(SHOP, LIMIT)),
+                Named.of("a rollback by number", by -> by.rollback(SHOP, 1L, LIMIT)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("changes")
+    void aLateRepeatSucceedsAndChangesNothing(Change change) {
+        String seen = tag();
+        world.await(change.apply(given(seen, "once")));
+        cluster.tagged = "later";
+        deploy("command=later", "secret.KEY=later");
+        Versions before = stored();
+
+        world.await(change.apply(given(seen, "once")));
+
+        assertThat(stored()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @MethodSource("changes")
+    void aStaleTagChangesNothing(Change change) {
+        String seen = tag();
+        set("env.A=1");
+        Versions before = stored();
+
+        assertThatThrownBy(() -> world.await(change.apply(given(seen, null))))
+                .hasMessageContaining("the precondition failed");
+
+        assertThat(stored()).isEqualTo(before);
+    }
+
+    @Test
+    void ofTwoWhoSawTheSameOnlyOneSucceeds() {
+        String seen = tag();
+        var rivals = List.of(
+                given(seen, null).set(SHOP, keys("env.A=1")), given(seen, null).deploy(SHOP, keys("env.B=1"), LIMIT));
+
+        world.runUntil(() -> rivals.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(rivals)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(1);
+        assertThat(stored().current().variables()).hasSize(1);
+    }
+
+    @Test
+    void noBoxChangesTheTag() {
+        var run = set("command=v3");
+        String seen = tag();
+
+        cluster.serving(SHOP).served(run);
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(stored().status()).isEqualTo(Versions.Status.SERVED);
+        assertThat(tag()).isEqualTo(seen);
+    }
+
+    @Test
+    void aDeployThatLosesItsBoxDoesNotFailItsOwnPrecondition() {
+        cluster.deployTakes = Duration.ofSeconds(20);
+        var deploy = given(tag(), null).deploy(SHOP, keys("command=v3"), LIMIT);
+        world.runUntil(() -> cluster.deployed.size() == 3);
+
+        cluster.powerOff(owner());
+
+        assertThat(world.await(deploy).versions().current().command()).contains("v3");
+    }
+
+    @Test
+    void aRepeatJoinsTheDeployThatIsUnderWayAndSharesItsFailure() {
+        String seen = tag();
+        var first = given(seen, "once").deploy(SHOP, keys("command=broken"), LIMIT);
+        world.runUntil(() -> cluster.deployed.size() == 3);
+
+        assertThatThrownBy(() -> world.await(given(seen, "once").deploy(SHOP, keys("command=broken"), LIMIT)))
+                .hasMessageContainingAll("version 3", "it exited");
+
+        assertThatThrownBy(() -> world.await(first)).hasMessageContaining("version 3");
+        assertThat(cluster.deployed).hasSize(3);
+    }
+
+    @Test
+    void anIdServesOneChange() {
+        world.await(given(null, "once").set(SHOP, keys("env.A=1")));
+
+        assertThatThrownBy(() -> world.await(given(null, "once").set(SHOP, keys("env.A=2"))))
+                .hasMessageContaining("used for another change");
+    }
+
+    private String tag() {
+        return AppDefinitions.tagOf(cluster.routed(SHOP).app().ref(), stored());
+    }
+}

@@ -1,0 +1,18 @@
+package lamplighter.protocol.agent.slots;
+
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Versions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version that an app's next run is of.
+ *
+ * @param fallback what runs if that fails to start. Null if it has served before, or no other version has.
+ */
+public record NextRun(Definition definition, @Nullable Definition fallback) {
+    public static final NextRun UNDEFINED = new NextRun(Definition.NONE, null);
+
+    static NextRun of(Versions versions) {
+        return new NextRun(versions.next(), versions.fallback());
+    }
+}
