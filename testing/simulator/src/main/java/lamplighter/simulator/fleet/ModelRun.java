@@ -270,7 +270,7 @@ final class ModelRun implements AppRun {
             case CRASHES -> crash();
             case NEVER_LISTENS -> fleet.observer().mayMove(app.app().name());
             case HARMFUL -> fleet.world().timeline().after(apps.random.seconds(1, 5), this::harm);
-            case GOOD, MISSING -> {}
+            case GOOD, MISSING, UNKNOWN -> {}
         }
     }
 
