@@ -75,6 +75,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [The kernel routes containers' traffic](routing-containers.md)
 - [Measuring the machine, and keeping the box's own share of it](measuring-the-machine.md)
 - [An app's life in the protocol](app-life-in-the-protocol.md)
+- [An app's phases, and scheduled jobs](app-phases-and-jobs.md)
 - [Stopping a library box's apps](library-lease.md)
 - [The box's unit, read against systemd's and the kernel's manuals](box-unit.md)
 - [What an agent costs](runtime-footprint.md)

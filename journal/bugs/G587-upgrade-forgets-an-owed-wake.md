@@ -10,4 +10,4 @@
 
 **Cost.** None. 0.6.0 skips the field, so going back to it forgets the wake.
 
-**Test.** `DefinedAppsTest.aWakeThatIsOwedPassesToTheNextAgent`.
+**Test.** `JobTest.aTimeThatIsOwedPassesToTheNextAgent`.

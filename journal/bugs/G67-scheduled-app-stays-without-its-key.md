@@ -10,4 +10,4 @@
 
 **Cost.** A scheduled app that starts nowhere is tried every 32 s, as an always-on one is.
 
-**Test.** `DefinedAppsTest.aScheduledWakeIsTriedUntilTheAppAsksForAnotherBox`, and `UnaskedWakesTest.soIsOneForWhichTheLastBoxCouldNotStartTheApp`. The script is `deploys/scheduled-app-stays-on-a-box-without-its-key`.
+**Test.** `JobTest.aRunThatTheBoxCouldNotStartIsNoTryAndAsksForAnotherBox`, and `UnaskedWakesTest.soIsOneForWhichTheLastBoxCouldNotStartTheApp`. The script is `deploys/scheduled-app-stays-on-a-box-without-its-key`.

@@ -1,6 +1,6 @@
 package lamplighter.apps;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +14,7 @@ import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class App {
     private record Bar(String reason, String why, LocalTick foundAt) {}
 
     final Wants wants = new Wants();
+    final Job job;
     final Visitors visitors;
     final Footprint footprint;
     final Demand demand;
@@ -63,6 +65,7 @@ final class App {
         host = box.host;
         traffic = host.traffic();
         health = new AppHealth(tenure, traffic);
+        job = new Job(box, tenure);
         visitors = new Visitors(this, tenure, traffic);
         footprint = box.footprintOf(tenure.app());
         demand = new Demand(this, footprint, traffic);
@@ -74,12 +77,7 @@ final class App {
         Phase last = phase;
         if (!last.leadsTo(next)) {
             throw new IllegalStateException("app %s, at generation %d and wanted for %s, cannot go from %s to %s"
-                    .formatted(
-                            tenure.app(),
-                            tenure.generation(),
-                            wants,
-                            last.getClass().getSimpleName(),
-                            next.getClass().getSimpleName()));
+                    .formatted(tenure.app(), tenure.generation(), wants, last.name(), next.name()));
         }
         phase = next;
         if (last instanceof Phase.Queued) {
@@ -104,6 +102,8 @@ final class App {
             request.turnAway(Refusal.MOVING);
         } else if (lapsed) {
             request.turnAway(Refusal.LEASE_LAPSED);
+        } else if (phase instanceof Phase.Working) {
+            request.refuseForApp(APP_FAILED, "The app was started by its schedule, and does not listen.");
         } else if (!isAwake() && health.isPausing()) {
             request.refuseForApp(APP_FAILED, "The app failed, and is started again soon.");
         } else if (bar != null && traffic.now().isBefore(bar.foundAt().plus(BARRED_FOR))) {
@@ -120,17 +120,23 @@ final class App {
 
     /** A run that is serving meets the want at once, and stays awake as if it had had a visitor. */
     void want(Want reason) {
-        if (!(phase instanceof Phase.Serving(WatchedRun run))) {
-            wants.add(reason);
-            wakeIfWanted();
-        } else if (run.isReady()) {
+        if (phase instanceof Phase.Serving(WatchedRun run)) {
+            job.met(JobResult.Status.LISTENED, run);
             run.activity.used();
+            return;
         }
+        wants.add(reason);
+        if (phase instanceof Phase.Starting(WatchedRun run) && !run.isOnTrial()) {
+            job.tryIfOwed(run.definition());
+        }
+        if (phase instanceof Phase.Queued || isAwake()) { // Its state has been read, so its job's result is known.
+            job.review(wants, versions.settled());
+        }
+        wakeIfWanted();
     }
 
     /** Its next run is of that version, and must follow at once. If that run does not become ready, the one before it returns. */
     void tryOut(Definition next, Consumer<Optional<DeployFailure>> outcome) {
-
         versions.tryOut(next, outcome);
         wants.add(Want.DEPLOY);
     }
@@ -139,6 +145,10 @@ final class App {
     boolean redefine(NextRun next) {
         versions.wasTold(next);
         habits = box.habitsOf(versions.settled());
+        if (versions.settled().schedule().isEmpty()) {
+            job.callOff();
+            wants.remove(Want.SCHEDULE);
+        }
         boolean allowed = box.objectionTo(versions.settled()) == null;
         if (allowed) {
             bar = null;
@@ -154,9 +164,15 @@ final class App {
      * @param hasRequests even ones that are held
      */
     void tend(boolean hasRequests) {
-        if (!isAwake() && (!wants.isEmpty() || habits.alwaysOn()) && !unasked.isWaiting(traffic.now())) {
-            wantIfAlwaysOn();
-            wakeIfWanted();
+        if (!isAwake()) {
+            if (!unasked.isWaiting(traffic.now()) && !job.isPausing()) {
+                wantIfAlwaysOn();
+                wakeIfWanted();
+            }
+        } else if (!isEnding() && job.isOverdue(run())) {
+            run().stopFor(Job.timedOut(run().definition()));
+        } else if (phase instanceof Phase.Working(WatchedRun run)) {
+            run.measure();
         } else if (phase instanceof Phase.Serving(WatchedRun run) && run.isReady()) {
             if (!hasRequests && !mustStayAwake() && run.activity.isIdleFor(habits.idleTimeout())) {
                 run.stop();
@@ -209,6 +225,8 @@ final class App {
             case AppTenure.State.Known known -> {
                 versions.wasRead(known.nextRun());
                 habits = box.habitsOf(versions.settled());
+                job.stateWasRead();
+                job.review(wants, versions.settled());
                 String objection = box.objectionTo(versions.next());
                 bar = null;
                 step(objection == null ? new Phase.Queued(known) : new Phase.Asleep());
@@ -256,14 +274,24 @@ final class App {
     boolean launch(Definition definition) {
         var state = new AppTenure.State.Known(((Phase.Queued) phase).state().bytes(), definition);
         var run = new WatchedRun(this, host, tenure, state, versions.hasTrial());
-        if (!run.launch(box.habitsOf(definition))) {
+        if (!run.launch(box.habitsOf(definition), false)) {
             return false;
         }
         step(new Phase.Starting(run));
+        if (!run.isOnTrial()) {
+            job.tryIfOwed(definition);
+        }
         visitors.runLaunched();
         health.launched(definition);
         setAwake(true);
         return true;
+    }
+
+    /** Its job has outlasted the start timeout. */
+    void works(WatchedRun run) {
+        step(new Phase.Working(run));
+        host.starts().ready(this);
+        serveWaiting();
     }
 
     /** @param checked whether the run has passed a check, which counts as an answer */
@@ -273,6 +301,7 @@ final class App {
         host.events()
                 .woke(tenure.app().name(), tenure.generation(), traffic.now().since(run.launchedAt));
         wants.met();
+        job.met(JobResult.Status.LISTENED, run);
         if (checked) {
             answering();
         }
@@ -312,7 +341,7 @@ final class App {
     /** No run is to be had now. */
     private void giveUp(String why) {
         loseTurn(why);
-        wants.startFailed(versions.settled().runsUnasked());
+        wants.startFailed(versions.settled());
     }
 
     private void loseTurn(String why) {
@@ -329,7 +358,6 @@ final class App {
             return;
         }
         boolean onTrial = versions.hasTrial();
-
         health.foundNoImage(versions.next());
         unasked.failed(began, traffic.now(), false);
         if (onTrial) {
@@ -431,10 +459,16 @@ final class App {
         }
         host.starts().gone(this);
         footprint.ended();
-
-        if (fault == null) {
+        boolean triedInVain = job.isRunning() && exit != AppRun.Exit.CLEAN;
+        String cause = requireNonNullElse(fault, why);
+        Duration untilNextTry = triedInVain ? job.tryFailed(last, cause, fault == null, exit) : Duration.ZERO;
+        if (triedInVain && (fault == null || (exit != AppRun.Exit.UNAVAILABLE && !visitors.areWaiting()))) {
+            // A job that fails by itself says nothing against its box, so no other is asked for.
+            host.events().failed(tenure.app().name(), cause, untilNextTry);
+            wants.startFailed(versions.settled());
+        } else if (fault == null) {
             host.events().fellAsleep(tenure.app().name(), why);
-        } else if (exit == AppRun.Exit.CLEAN && mayBeJob(last.definition())) {
+        } else if (exit == AppRun.Exit.CLEAN && job.mayBe(last.definition())) {
             jobSucceeded(why, last);
         } else if (last.isOnTrial() && !last.activity.hasBegun()) {
             trialFailed(fault, exit);
@@ -443,6 +477,7 @@ final class App {
         } else {
             failed(fault, last.launchedAt, last.activity.hasBegun(), last.hasRequests());
         }
+        job.review(wants, versions.settled());
         reviseUnanswered();
         stopping.whenGone().forEach(Runnable::run);
         setAwake(false);
@@ -460,7 +495,7 @@ final class App {
     private boolean blamesItsVersion(WatchedRun run, AppRun.Exit exit) {
         return !run.activity.hasBegun()
                 && exit != AppRun.Exit.UNAVAILABLE
-                && (visitors.areWaiting() || !mayBeJob(run.definition()));
+                && (visitors.areWaiting() || !job.mayBe(run.definition()));
     }
 
     /** As after a failed trial, nobody is blamed or refused, and the next start follows at once. */
@@ -474,13 +509,10 @@ final class App {
         wants.setMadeWay(true);
     }
 
-    private boolean mayBeJob(Definition definition) {
-        return definition.schedule().isPresent() && !box.habitsOf(definition).alwaysOn();
-    }
-
     /** It never listened, which fails only its visitors. No other box is asked for, since that would do the work again. */
     private void jobSucceeded(String why, WatchedRun run) {
         wants.met();
+        job.met(JobResult.Status.SUCCEEDED, run);
         if (!run.activity.hasBegun()) {
             served(run);
         }
@@ -497,7 +529,7 @@ final class App {
     private void failed(String fault, LocalTick began, boolean hadListened, boolean hadRequests) {
         String cause = versions.endFallback(fault);
         host.events().failed(tenure.app().name(), cause, health.failed(cause, began, hadListened, hadRequests));
-        wants.startFailed(versions.settled().runsUnasked());
+        wants.startFailed(versions.settled());
     }
 
     /** That says nothing about the box, or about the version that returns. */
@@ -530,7 +562,7 @@ final class App {
 
     /** Only while it is awake. */
     SavedApp save(CarriedRequests carried) {
-        WatchedRun run = requireNonNull(run());
+        WatchedRun run = run();
         return new SavedApp(
                 tenure.tenure().slot(),
                 tenure.app().id(),
@@ -542,16 +574,30 @@ final class App {
                 run.activity.save(),
                 (int) Math.round(demand.perMinute()),
                 demand.uses(),
-                run.toCarry().stream().map(carried::add).toList());
+                run.toCarry().stream().map(carried::add).toList(),
+                life());
     }
 
-    boolean isOwedARun() {
-        return wants.isOwedARun() && !hasLeft && tenure.isOpen();
+    /** Empty if it is awake, or if a new {@code App} would be just like it. */
+    Optional<SavedApp.Asleep> saveIfAsleep() {
+        boolean matters = !wants.isEmpty() || wants.hasMadeWay() || job.hasResult();
+        return isAwake() || !matters || hasLeft || !tenure.isOpen()
+                ? Optional.empty()
+                : Optional.of(
+                        new SavedApp.Asleep(tenure.tenure().slot(), tenure.app().id(), life()));
     }
 
-    /** An earlier agent owed it. {@link #tend} starts it, unless the run that is inherited serves. */
-    void inheritOwedRun() {
-        wants.add(Want.SCHEDULE);
+    private SavedApp.Life life() {
+        return new SavedApp.Life(phase.name(), wants.save(), job.save());
+    }
+
+    /** A start that the earlier agent had not launched begins again with its read. */
+    void restore(SavedApp.Life life) {
+        wants.restore(life.wants());
+        job.restore(life.job());
+        if (life.phase() != Phase.Name.ASLEEP) {
+            traffic.execute(this::wakeIfWanted);
+        }
     }
 
     /** Takes over the run that an earlier agent had, in the phase that it had. */
@@ -560,10 +606,17 @@ final class App {
         habits = box.habitsOf(saved.settled());
         footprint.expect(saved.perMinute(), saved.cost(), traffic.now());
         var run = new WatchedRun(this, host, tenure, saved);
-        if (!run.launch(box.habitsOf(saved.running()))) {
+        if (!run.launch(box.habitsOf(saved.running()), saved.phase() == Phase.Name.WORKING)) {
             throw new IllegalStateException("the run of app " + tenure.app().name() + " was not handed over");
         }
-        phase = run.activity.hasBegun() ? new Phase.Serving(run) : new Phase.Starting(run);
+        phase = switch (saved.phase()) {
+            case STARTING -> new Phase.Starting(run);
+            case WORKING -> new Phase.Working(run);
+            case SERVING, STOPPING -> new Phase.Serving(run); // One that was stopping is told to again, below.
+            case ASLEEP, SAVING, READING, QUEUED ->
+                throw new IllegalStateException("app %s has a run while %s".formatted(tenure.app(), saved.phase()));
+        };
+        Optional.ofNullable(saved.life()).ifPresent(this::restore);
         health.launched(saved.running());
         host.starts().inherit(this);
         setAwake(true);
@@ -578,12 +631,11 @@ final class App {
     /** Another agent looks after its run from now on. Returns the requests that stay. */
     List<AppRequest> retire() {
         host.starts().gone(this);
-        WatchedRun run = run();
-        if (run == null) {
+        if (!isAwake()) {
             return List.of();
         }
-        run.stopWatching();
-        return run.toCarry();
+        run().stopWatching();
+        return run().toCarry();
     }
 
     // News of its requests, and of the lease.
@@ -648,13 +700,14 @@ final class App {
         return phase instanceof Phase.Starting(WatchedRun run) ? run.start() : null;
     }
 
-    private @Nullable WatchedRun run() {
-        return phase instanceof Phase.Awake awake ? awake.run() : null;
+    /** Only while it is awake. */
+    private WatchedRun run() {
+        return ((Phase.Awake) phase).run();
     }
 
     /** Of the run that it has. */
     Activity activity() {
-        return requireNonNull(run()).activity;
+        return run().activity;
     }
 
     boolean runs(Definition definition) {
@@ -685,7 +738,7 @@ final class App {
     }
 
     boolean asksToStayAwake() {
-        return isAwake() && activity().asksToStayAwake();
+        return job.isRunning() || (isAwake() && activity().asksToStayAwake());
     }
 
     /** Whether it has room on the box, or would take some. */

@@ -135,7 +135,7 @@ final class AppHealth {
         return pause;
     }
 
-    private static String shortened(String cause) {
+    static String shortened(String cause) {
         return cause.substring(0, Math.min(cause.length(), MOST_REASON_CHARS));
     }
 

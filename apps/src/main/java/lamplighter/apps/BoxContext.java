@@ -45,6 +45,11 @@ final class BoxContext {
         replies = new HeldReplies(host.traffic());
     }
 
+    String name() {
+        Profile box = profile;
+        return box == null ? "" : box.box();
+    }
+
     boolean leaseRuns() {
         LocalTick end = leaseEnd;
         return !lapsed && !retired && (end == null || host.traffic().now().isBefore(end));

@@ -25,6 +25,7 @@ import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
@@ -135,9 +136,9 @@ public final class HostedApps implements Apps {
                         .toList();
     }
 
-    public List<SavedApp.Owed> saveOwed() {
+    public List<SavedApp.Asleep> saveAsleep() {
         return new TreeMap<>(appsBySlot)
-                .values().stream().flatMap(SlotApps::saveOwed).toList();
+                .values().stream().flatMap(SlotApps::saveAsleep).toList();
     }
 
     public List<SavedApp.Size> sizes() {
@@ -165,6 +166,12 @@ public final class HostedApps implements Apps {
         return carrier.standIn(gate, app, saved);
     }
 
+    /** One of {@link #saveAsleep}. */
+    public void restore(AppTenure app, SavedApp.Life life) {
+        slotApps(app.tenure()).restore(app, life);
+    }
+
+    /** An app that an agent of 0.6.1 {@linkplain SavedApp.Owed owed} a run. */
     public void restoreOwed(AppTenure app) {
         slotApps(app.tenure()).restoreOwed(app);
     }
@@ -277,7 +284,12 @@ public final class HostedApps implements Apps {
 
     @Override
     public void wake(AppTenure app, Want reason, int perMinute) {
-        whileOpen(app.tenure(), slotApps -> slotApps.wake(app, reason, perMinute));
+        whileOpen(app.tenure(), slotApps -> slotApps.wake(app, reason, null, perMinute));
+    }
+
+    @Override
+    public void wakeFor(AppTenure app, StoreTime due, int perMinute) {
+        whileOpen(app.tenure(), slotApps -> slotApps.wake(app, Want.SCHEDULE, due, perMinute));
     }
 
     @Override

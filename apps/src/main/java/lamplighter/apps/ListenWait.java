@@ -19,6 +19,9 @@ final class ListenWait {
     private static final Duration SHORTEST_POLL = Duration.ofMillis(1);
     private static final Duration LONGEST_POLL = Duration.ofMillis(40);
 
+    /** For a scheduled job that has outlasted the start timeout, and will hardly listen now. */
+    private static final Duration JOB_POLL = Duration.ofSeconds(1);
+
     /** What it needs of the run's app. */
     interface Waiter {
         /** Whether the run still has requests to answer, as a server has that is closing in order. */
@@ -26,6 +29,9 @@ final class ListenWait {
 
         /** A frozen app cannot listen, so the time limit begins anew after a lapse. */
         boolean isLapsed();
+
+        /** Whether the run is {@link Phase.Working}. */
+        boolean isWorking();
 
         void ready();
 
@@ -105,7 +111,7 @@ final class ListenWait {
             app.notReady(age);
         } else {
             Duration pause = Spans.min(LONGEST_POLL, Spans.max(SHORTEST_POLL, age.dividedBy(POLLS_PER_AGE)));
-            traffic.after(pause, () -> poll(since));
+            traffic.after(app.isWorking() ? JOB_POLL : pause, () -> poll(since));
         }
     }
 }

@@ -13,8 +13,9 @@ import lamplighter.protocol.agent.slots.AppTenure;
  * Saving   -> Reading    those writes are settled
  * Reading  -> Queued     its state is at hand, and it may run on this box
  * Queued   -> Starting   it has its image, a core and room
- * Starting -> Serving    its run is ready
- * Starting, Serving -> Stopping   its run is told to end, or has ended
+ * Starting -> Working    its run is a scheduled {@link Job}, and has outlasted the start timeout
+ * Starting, Working -> Serving   its run is ready
+ * Starting, Working, Serving -> Stopping   its run is told to end, or has ended
  * Stopping -> Asleep     nothing of its run can execute
  * Saving, Reading, Queued -> Asleep   it is no longer wanted, or cannot start
  * </pre>
@@ -38,6 +39,9 @@ sealed interface Phase {
 
     record Starting(WatchedRun run) implements Awake {}
 
+    /** Its run counts as no start any more, so it has its full share of the CPU and holds up no other. */
+    record Working(WatchedRun run) implements Awake {}
+
     /** Its run has been ready. It may take no requests for a moment, as after it has refused a connection. */
     record Serving(WatchedRun run) implements Awake {}
 
@@ -47,13 +51,39 @@ sealed interface Phase {
         }
     }
 
+    /** What an upgrade in place calls each. */
+    enum Name {
+        ASLEEP,
+        SAVING,
+        READING,
+        QUEUED,
+        STARTING,
+        WORKING,
+        SERVING,
+        STOPPING
+    }
+
+    default Name name() {
+        return switch (this) {
+            case Asleep _ -> Name.ASLEEP;
+            case Saving _ -> Name.SAVING;
+            case Reading _ -> Name.READING;
+            case Queued _ -> Name.QUEUED;
+            case Starting _ -> Name.STARTING;
+            case Working _ -> Name.WORKING;
+            case Serving _ -> Name.SERVING;
+            case Stopping _ -> Name.STOPPING;
+        };
+    }
+
     default boolean leadsTo(Phase next) {
         return switch (this) {
             case Asleep _ -> next instanceof Saving || next instanceof Reading;
             case Saving _ -> next instanceof Reading || next instanceof Asleep;
             case Reading _ -> next instanceof Queued || next instanceof Asleep;
             case Queued _ -> next instanceof Starting || next instanceof Asleep;
-            case Starting _ -> next instanceof Serving || next instanceof Stopping;
+            case Starting _ -> next instanceof Working || next instanceof Serving || next instanceof Stopping;
+            case Working _ -> next instanceof Serving || next instanceof Stopping;
             case Serving _ -> next instanceof Stopping;
             case Stopping _ -> next instanceof Asleep;
         };

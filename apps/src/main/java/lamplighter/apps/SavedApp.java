@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param running the version of its run, and {@code settled} that of its next
  * @param requests those that the run has. They stay with the processes that carry them.
+ * @param life null from 0.6.1
  */
 public record SavedApp(
         int slot,
@@ -25,12 +26,27 @@ public record SavedApp(
         Times times,
         int perMinute,
         Resources cost,
-        List<Request> requests) {
+        List<Request> requests,
+        @Nullable Life life) {
+
+    /** All that an app's state machine holds beside its run. */
+    public record Life(Phase.Name phase, Wants.Saved wants, Job.Saved job) {}
+
+    /** An app that has no run, but is wanted or has a job. */
+    public record Asleep(int slot, AppId id, Life life) {}
+
+    /** 0.6.1 said only whether its run was ending, and whether that had been ready. */
+    Phase.Name phase() {
+        if (life != null) {
+            return life.phase();
+        }
+        return ending ? Phase.Name.STOPPING : times.readyAt() != null ? Phase.Name.SERVING : Phase.Name.STARTING;
+    }
 
     /** What a box has measured of an app, which may be asleep. */
     public record Size(AppId app, long neededBytes, long startCpuMillis) {}
 
-    /** An app that is owed a run with no visitor. It may be between two failed starts. */
+    /** How 0.6.1 names an app that is owed a run with no visitor. It does not say why. */
     public record Owed(int slot, AppId id) {}
 
     /** @param readyAt null while the run is starting */

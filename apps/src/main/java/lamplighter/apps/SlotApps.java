@@ -23,6 +23,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.RoutedRequest;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
@@ -137,15 +138,16 @@ final class SlotApps {
         standIn.noteRunIsGone();
     }
 
-    Stream<SavedApp.Owed> saveOwed() {
-        return apps.entrySet().stream()
-                .filter(entry -> entry.getValue().app.isOwedARun())
-                .map(entry ->
-                        new SavedApp.Owed(tenure.slot(), entry.getKey().app().id()));
+    Stream<SavedApp.Asleep> saveAsleep() {
+        return apps.values().stream().flatMap(usage -> usage.app.saveIfAsleep().stream());
+    }
+
+    void restore(AppTenure app, SavedApp.Life life) {
+        usageOf(app).app.restore(life);
     }
 
     void restoreOwed(AppTenure app) {
-        usageOf(app).app.inheritOwedRun();
+        usageOf(app).app.wants.add(Want.RETURN);
     }
 
     /** The agent has handed over. What no app has seen goes back to its edge, and from there to the next agent. */
@@ -182,10 +184,14 @@ final class SlotApps {
         stoppedFirst.remove(app);
     }
 
-    void wake(AppTenure tenureOfApp, Want reason, int perMinute) {
+    /** @param due null unless a time of its schedule has come */
+    void wake(AppTenure tenureOfApp, Want reason, @Nullable StoreTime due, int perMinute) {
         if (!leaving && tenureOfApp.isOpen()) {
             App app = usageOf(tenureOfApp).app;
             app.footprint.expect(perMinute, scheduler.now());
+            if (due != null) {
+                app.job.comes(due);
+            }
             app.want(reason);
         }
     }

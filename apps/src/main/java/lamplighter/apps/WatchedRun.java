@@ -77,8 +77,12 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         tenure = new RunTenure(ofApp, saved.firstGeneration(), saved.running(), this);
     }
 
-    /** False if the box has no place for another run. */
-    boolean launch(Habits habits) {
+    /**
+     * False if the box has no place for another run.
+     *
+     * @param isWorking whether it is an inherited job whose start is over
+     */
+    boolean launch(Habits habits, boolean isWorking) {
         run = host.starter().start(tenure, this);
         if (run == null) {
             return false;
@@ -86,7 +90,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         if (habits.keepAlive()) {
             run.reuseConnections();
         }
-        start = activity.hasBegun() ? null : new Start(run, host, () -> notReady(host.startTimeout()));
+        start = activity.hasBegun() || isWorking ? null : new Start(run, host, this::startIsOverdue);
         check = habits.readyPath() == null ? null : new ReadyCheck(run, habits.readyPath(), traffic);
         hangs = new HangDetector(run, host.hangTimeout(), traffic, this::hasCarriedReply, this::hung);
         unfinished = new UnfinishedRequests(run, traffic, app.drainTimeout(), app::isHeldUp, this::answering);
@@ -184,7 +188,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     /** About once a second, while it is ready. */
     void tend() {
         unfinished().forgetSettled();
-        app.footprint.sample(run(), traffic.now());
+        measure();
         if (check != null && check.isDue()) {
             check.ask(status -> {
                 // A server with one thread is silent while it works.
@@ -194,6 +198,10 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
                 }
             });
         }
+    }
+
+    void measure() {
+        app.footprint.sample(run(), traffic.now());
     }
 
     /** While the lease has lapsed the app is frozen, so no time counts against it. */
@@ -212,6 +220,12 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
             end();
             run().stop();
         }
+    }
+
+    /** As {@link #stop}, but the run is at fault. */
+    void stopFor(String fault) {
+        stop();
+        failure = fault;
     }
 
     /** Fails its requests first, or a reply that ends with its connection would look whole. */
@@ -261,16 +275,36 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     @Override
     public void ready() {
         state = State.READY;
-        Start over = start;
-        start = null;
-        if (over != null) {
-            over.end();
-            run().startIsOver();
-            activity.began(over.ownTime());
-            app.footprint.started(definition(), over, run().usage(), traffic.now());
+        if (!activity.hasBegun()) {
+            activity.began(start == null ? host.startTimeout() : endStart());
             app.woke(this, check != null);
         }
         app.serveWaiting();
+    }
+
+    /** A job that listens, and only fails its check, is a server. */
+    private void startIsOverdue() {
+        if (app.job.hasOwnLimit(definition()) && !requireNonNull(listenWait).listens()) {
+            var _ = endStart();
+            app.works(this);
+        } else {
+            notReady(host.startTimeout());
+        }
+    }
+
+    /** Returns the time that the start took. */
+    private Duration endStart() {
+        Start over = requireNonNull(start);
+        start = null;
+        over.end();
+        run().startIsOver();
+        app.footprint.started(definition(), over, run().usage(), traffic.now());
+        return over.ownTime();
+    }
+
+    @Override
+    public boolean isWorking() {
+        return app.phase() instanceof Phase.Working;
     }
 
     @Override
@@ -349,7 +383,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     private ListenWait awaitReady() {
         state = State.WAKING;
-        listenWait = new ListenWait(host, run(), check, start == null, this);
+        listenWait = new ListenWait(host, run(), check, activity.hasBegun(), this);
         return listenWait;
     }
 

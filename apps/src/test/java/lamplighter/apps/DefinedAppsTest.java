@@ -13,6 +13,7 @@ import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.StoreTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,7 +92,7 @@ class DefinedAppsTest {
         shop.definition = definition(2, "image", "broken", "schedule", "* * * * *");
         shop.fallback = definition(1, "schedule", "* * * * *");
 
-        box.apps.wake(shop, Want.SCHEDULE, 1);
+        box.apps.wakeFor(shop, new StoreTime(0), 1);
         box.pass(20);
 
         assertThat(box.runs)
@@ -243,7 +244,7 @@ class DefinedAppsTest {
         box.pass(2.5);
         assertThat(box.awake()).containsExactly("shop");
 
-        box.apps.wake(shop, Want.SCHEDULE, 1);
+        box.apps.wakeFor(shop, new StoreTime(0), 1);
         box.pass(5);
 
         assertThat(deploys).containsExactly(EXITED);
@@ -251,20 +252,10 @@ class DefinedAppsTest {
     }
 
     @Test
-    void aScheduledWakeIsTriedUntilTheAppAsksForAnotherBox() {
-        shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
-
-        box.apps.wake(shop, Want.SCHEDULE, 1);
-        box.pass(10);
-
-        assertThat(shop.complaints).contains("it exited");
-    }
-
-    @Test
-    void butNotAgainOnceAJobHasExitedWithSuccess() {
+    void aJobThatHasExitedWithSuccessIsNotStartedAgain() {
         shop.definition = definition(1, "schedule", "0 * * * *");
         shop.startSleep = 5;
-        box.apps.wake(shop, Want.SCHEDULE, 1);
+        box.apps.wakeFor(shop, new StoreTime(0), 1);
         box.pass(1);
 
         shop.run().exit(AppRun.Exit.CLEAN);
@@ -300,25 +291,8 @@ class DefinedAppsTest {
     private void startLongJob() {
         shop.definition = definition(1, "schedule", "0 * * * *");
         shop.startSleep = 100;
-        box.apps.wake(shop, Want.SCHEDULE, 1);
+        box.apps.wakeFor(shop, new StoreTime(0), 1);
         box.pass(12);
-    }
-
-    @Test
-    void aWakeThatIsOwedPassesToTheNextAgent() {
-        shop.definition = definition(1, "schedule", "0 * * * *", "image", "broken");
-        box.apps.wake(shop, Want.SCHEDULE, 1);
-        box.apps.wake(box.app("served"), Want.VISITOR, 1);
-        box.pass(70);
-        var next = new TestBox();
-
-        assertThat(box.apps.saveOwed())
-                .containsExactly(new SavedApp.Owed(box.slot(), shop.app().id()));
-        next.apps.restoreOwed(next.app("shop"));
-        next.pass(5);
-
-        assertThat(next.awake()).containsExactly("shop");
-        assertThat(next.apps.saveOwed()).isEmpty();
     }
 
     @Test

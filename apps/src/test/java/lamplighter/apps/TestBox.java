@@ -30,6 +30,7 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -244,6 +245,7 @@ final class TestBox implements Machine, Tenure, Gate {
         Definition fallback;
 
         Definition definition = Definition.NONE;
+        JobResult job;
         Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition, fallback));
         double startCpu;
         double startSleep;
@@ -373,6 +375,16 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         public void served(Definition version) {
             versionsServed.add(version.version());
+        }
+
+        @Override
+        public JobResult lastJob() {
+            return job;
+        }
+
+        @Override
+        public void jobChanged(JobResult result) {
+            job = result;
         }
 
         @Override

@@ -60,6 +60,7 @@ final class BoxUpgrade implements Upgradable {
             List<SavedApp> apps,
             @Nullable List<SavedApp.Request> outlasting,
             @Nullable List<SavedApp.Owed> owed,
+            @Nullable List<SavedApp.Asleep> asleep,
             List<SavedApp.Size> sizes,
             GuardLink.Saved guard,
             GuardedLauncher.@Nullable Saved launcher) {}
@@ -121,6 +122,9 @@ final class BoxUpgrade implements Upgradable {
         }
         for (SavedApp.Owed app : requireNonNullElse(state.owed(), List.<SavedApp.Owed>of())) {
             agent.apps.restoreOwed(box.restored(app.slot(), app.id()));
+        }
+        for (SavedApp.Asleep app : requireNonNullElse(state.asleep(), List.<SavedApp.Asleep>of())) {
+            agent.apps.restore(box.restored(app.slot(), app.id()), app.life());
         }
         predecessor.takeOver();
         agent.acting.complete(null);
@@ -190,7 +194,8 @@ final class BoxUpgrade implements Upgradable {
                 box.save(),
                 agent.apps.save(carried),
                 agent.apps.saveOutlasting(carried),
-                agent.apps.saveOwed(),
+                null,
+                agent.apps.saveAsleep(),
                 agent.apps.sizes(),
                 guard.save(descriptors::add),
                 launcher == null ? null : launcher.save(descriptors::add));

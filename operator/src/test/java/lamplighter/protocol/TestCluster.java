@@ -44,6 +44,7 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.Signer;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
@@ -399,6 +400,11 @@ public final class TestCluster {
         public void endRequests(AppTenure app, Predicate<Route> routes, Runnable done) {
             fenced.add(routes);
             done.run();
+        }
+
+        @Override
+        public void wakeFor(AppTenure app, StoreTime due, int perMinute) {
+            wake(app, Want.SCHEDULE, perMinute);
         }
 
         @Override

@@ -2,12 +2,15 @@ package lamplighter.cli.hosts;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.List;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
 import lamplighter.operator.status.AppReport;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.catalog.HostRow;
@@ -36,8 +39,28 @@ final class ShowAppCommand extends AppCommand {
                                 ? Words.count(state.length, "byte")
                                 : report.state().lost() ? "lost" : "none");
         addDefinition(table, report.versions());
+        JsonNode job = json.get("last_job");
+        if (job != null) {
+            table.row("Last job", describe(job));
+        }
         report(json, new Ownership(report).addTo(table));
         return 0;
+    }
+
+    private static String describe(JsonNode job) {
+        int left = job.path("tries_left").asInt();
+        long took = job.path("took_ms").asLong();
+        return "%s, for %s, on %s%s (%s%s)%s"
+                .formatted(
+                        job.path("status").asText().replace('_', ' '),
+                        job.path("due").asText(),
+                        job.path("box").asText(),
+                        took == 0 ? "" : " after " + Spans.text(Duration.ofSeconds(Math.ceilDiv(took, 1000))),
+                        "try " + job.path("tries").asInt(),
+                        left == 0 ? "" : ", with " + left + " left",
+                        job.hasNonNull("cause")
+                                ? ": " + job.path("cause").asText().replaceAll("\\p{Cntrl}+", " ")
+                                : "");
     }
 
     private static void addDefinition(Table table, Versions versions) {

@@ -4,6 +4,7 @@ import static com.fasterxml.jackson.databind.node.JsonNodeFactory.instance;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -18,6 +19,7 @@ import lamplighter.operator.status.Traffic;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -43,6 +45,18 @@ public final class AppJson {
         report.hosts().stream().map(HostRow::name).forEach(json.putArray("hostnames")::add);
         byte[] state = report.state().bytes();
         json.put("state_bytes", state == null ? null : state.length);
+        JobResult job = report.state().job();
+        if (job != null && job.status() != JobResult.Status.LISTENED) {
+            json.putObject("last_job")
+                    .put("due", job.due().toString())
+                    .put("status", job.status().name().toLowerCase(Locale.ROOT))
+                    .put("tries", job.tries())
+                    .put("tries_left", job.triesLeft())
+                    .put("version", job.version())
+                    .put("box", job.box())
+                    .put("took_ms", job.tookMillis())
+                    .put("cause", job.cause());
+        }
         return ownership(versions(json, app.ref(), report.versions()), report);
     }
 

@@ -185,11 +185,11 @@ public final class Backup {
                 .thenRun(() -> writer.slot(Manifest.NEWCOMERS, states));
     }
 
-    /** No deploy outlives a restore, and an app that was never defined has lost no definition. */
+    /** No deploy or job outlives a restore, and an app that was never defined has lost no definition. */
     private static SavedState asKept(AppRow app, SavedState state) {
         Versions versions = state.versions().endDeploy(Versions.Ending.INTERRUPTED, "the fleet was restored");
         boolean hasNone = !state.isDefined() || (versions.status() == Versions.Status.LOST && !app.defined());
-        return (hasNone ? state.alone() : state.with(versions)).named(app.name());
+        return (hasNone ? state.alone() : state.alone().with(versions)).named(app.name());
     }
 
     private CompletableFuture<Void> copy(SlotApps slot, long catalog) {

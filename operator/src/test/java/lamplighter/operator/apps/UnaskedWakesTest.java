@@ -18,7 +18,6 @@ import lamplighter.protocol.state.binding.StatePage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No edge runs in these. */
 class UnaskedWakesTest extends DefinedFleet {
@@ -156,12 +155,7 @@ class UnaskedWakesTest extends DefinedFleet {
         assertThat(assertWokenOnce().box()).isNotEqualTo(first);
     }
 
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
-    }
-
     @Test
-    @ExpectedToFail(value = "journal/bugs/G632-upgrade-repeats-a-finished-job.md", withExceptions = Gap.class)
     void anUpgradeInPlaceRepeatsNoWake() {
         set("schedule=*/5 * * * *");
         world.runUntil(() -> !cluster.woken.isEmpty());
@@ -170,9 +164,9 @@ class UnaskedWakesTest extends DefinedFleet {
         cluster.upgradeInPlace(first.box());
         world.runFor(Duration.ofSeconds(30));
 
-        if (cluster.woken.contains(first)) {
-            throw new Gap();
-        }
+        assertThat(cluster.woken).isEmpty();
+        world.runFor(Duration.ofMinutes(5));
+        assertThat(cluster.woken).containsExactly(first);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.beat.Routed;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,14 @@ public interface AppTenure {
     default void pin(Definition found, Consumer<Definition> stored) {
         stored.accept(found);
     }
+
+    /** As of the latest read of its state. Null until a time of its schedule has come. */
+    default @Nullable JobResult lastJob() {
+        return null;
+    }
+
+    /** A try of its scheduled job has begun or ended. That is stored as soon as it can be. */
+    default void jobChanged(JobResult result) {}
 
     /** The app has no run, request or commit here. Call it on the thread that admits requests, and use this no more. */
     void forget();

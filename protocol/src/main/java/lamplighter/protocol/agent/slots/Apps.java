@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
@@ -100,6 +101,9 @@ public interface Apps {
      * @param perMinute the requests that it is expected to get, by which it takes its turn
      */
     default void wake(AppTenure app, Want reason, int perMinute) {}
+
+    /** The same, for a time of its schedule. The app knows if that time has been dealt with. */
+    default void wakeFor(AppTenure app, StoreTime due, int perMinute) {}
 
     /** The app's definition has changed, for its next run. A run that may no longer be on this box has ended once this is done. */
     default void redefine(AppTenure app, NextRun next, Runnable done) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
@@ -32,6 +33,7 @@ final class HeldApp implements AppTenure {
     private volatile @Nullable Route latest;
     private volatile @Nullable LocalTick readyAt;
     private volatile @Nullable LocalTick readingSince;
+    private volatile @Nullable JobResult lastJob;
     private volatile boolean admits = true;
     private volatile boolean mayCommit = true;
     private volatile boolean isKept;
@@ -80,7 +82,9 @@ final class HeldApp implements AppTenure {
         if (state != null && !state.isDefined()) {
             reply.accept(StatePages.asRead(state));
         } else {
-            ownership.pages().find(holding, app.id(), reply);
+            ownership
+                    .pages()
+                    .find(holding, app.id(), found -> lastJob = holding.jobs().latest(app.id(), found), reply);
         }
     }
 
@@ -221,6 +225,21 @@ final class HeldApp implements AppTenure {
     @Override
     public void pin(Definition found, Consumer<Definition> stored) {
         ownership.context().scheduler().execute(() -> holding.definitions().pin(this, found, stored));
+    }
+
+    @Override
+    public @Nullable JobResult lastJob() {
+        return lastJob;
+    }
+
+    @Override
+    public void jobChanged(JobResult result) {
+        ownership.context().scheduler().execute(() -> {
+            if (mayCommit) {
+                holding.jobs().note(app.id(), result);
+                holding.proceed();
+            }
+        });
     }
 
     /**

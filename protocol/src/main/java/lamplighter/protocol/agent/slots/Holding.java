@@ -79,6 +79,7 @@ public final class Holding implements Tenure {
     private final FencedNames fencedNames;
     private final OrderRunner orders;
     private final HeldDefinitions definitions;
+    private final JobResults jobs;
     private final UnaskedWakes unaskedWakes;
     private final Inquest inquest;
     private final Handover handover;
@@ -132,6 +133,7 @@ public final class Holding implements Tenure {
         fencedNames = new FencedNames(context);
         orders = new OrderRunner(ownership, this, fencedNames);
         definitions = new HeldDefinitions(ownership, this);
+        jobs = new JobResults(ownership);
         inquest = new Inquest(ownership, this);
         unaskedWakes = new UnaskedWakes(ownership, this);
         owesFold = binding.state().needsFolding();
@@ -145,7 +147,8 @@ public final class Holding implements Tenure {
             long readUnderEpoch,
             boolean mayWake,
             boolean toldToLook,
-            List<HeldApp.Saved> apps) {}
+            List<HeldApp.Saved> apps,
+            @Nullable List<UnaskedWakes.Saved> schedules) {}
 
     Holding(OwnershipContext ownership, Saved saved) {
         this(ownership, saved.binding(), saved.tag(), saved.readUnderEpoch());
@@ -153,6 +156,9 @@ public final class Holding implements Tenure {
         isClaimTold = true;
         toldToLook = saved.toldToLook();
         saved.apps().forEach(app -> apps.put(app.app().id(), new HeldApp(ownership, this, app)));
+        if (saved.schedules() != null) {
+            unaskedWakes.restore(saved.schedules());
+        }
     }
 
     public Saved saved() {
@@ -162,7 +168,8 @@ public final class Holding implements Tenure {
                 readUnderEpoch,
                 mayWake,
                 toldToLook || reading,
-                new TreeMap<>(apps).values().stream().map(HeldApp::saved).toList());
+                new TreeMap<>(apps).values().stream().map(HeldApp::saved).toList(),
+                unaskedWakes.save());
     }
 
     /** One that was in {@link #saved}. */
@@ -311,6 +318,10 @@ public final class Holding implements Tenure {
 
     HeldDefinitions definitions() {
         return definitions;
+    }
+
+    JobResults jobs() {
+        return jobs;
     }
 
     /** For an app that this thread is about to start. The thread that admits requests must not forget it meanwhile. */
@@ -506,7 +517,7 @@ public final class Holding implements Tenure {
     }
 
     private boolean owesUpkeep() {
-        return isOpen() && (owesFold || definitions.hasNews() || inquest.hasNews());
+        return isOpen() && (owesFold || definitions.hasNews() || jobs.hasNews() || inquest.hasNews());
     }
 
     private boolean isSaveDue() {
@@ -580,6 +591,7 @@ public final class Holding implements Tenure {
             Futures.then(context.scheduler(), Fold.of(unfolded, ownership.pages(), job.context()), fold -> {
                 if (onlyFolds && fold.binding().state().equals(unfolded.state())) {
                     definitions.written();
+                    jobs.written();
                     skipTurn(job); // The pages that it would go into are lost.
                     return;
                 }
@@ -596,7 +608,7 @@ public final class Holding implements Tenure {
     /** @param leaving the apps that leave this box with it */
     private BindingEdit nextVersion(Predicate<AppId> leaving) {
         return definitions
-                .addTo(binding.next(context.uniqueId()).suspicion(inquest.next()), leaving)
+                .addTo(jobs.addTo(binding.next(context.uniqueId()).suspicion(inquest.next()), leaving), leaving)
                 .byOwner()
                 .failedStarts(startFailures.onLeaving(
                         leaving,
@@ -648,6 +660,7 @@ public final class Holding implements Tenure {
         calling = false;
         commits.saved();
         definitions.written();
+        jobs.written();
         if (fenced) {
             ownership.fenced(this);
         }

@@ -70,13 +70,20 @@ final class StatePages implements StateTree.Pages {
         return cache;
     }
 
-    /** Any thread may call. */
-    void find(Holding holding, AppId app, Consumer<AppTenure.State> reply) {
+    /**
+     * Any thread may call.
+     *
+     * @param found is given all that the slot has for the app, before the reply
+     */
+    void find(Holding holding, AppId app, Consumer<SavedState> found, Consumer<AppTenure.State> reply) {
         agentsThread.execute(() -> {
             var answer = new CompletableFuture<AppTenure.State>();
             Scheduler.Timer late =
                     agentsThread.after(ANSWER_WITHIN, () -> answer.complete(new AppTenure.State.Unavailable()));
-            var _ = holding.definitions().lookUp(app).thenAccept(state -> answer.complete(asRead(state)));
+            var _ = holding.definitions().lookUp(app).thenAccept(state -> {
+                found.accept(state);
+                answer.complete(asRead(state));
+            });
             Futures.then(agentsThread, answer, state -> {
                 late.cancel();
                 reply.accept(state);

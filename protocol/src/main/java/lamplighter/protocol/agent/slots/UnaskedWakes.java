@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +23,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.Schedule;
 import lamplighter.protocol.state.binding.Binding;
@@ -43,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The binding's branches say whether the slot has any such app. If it has none, nothing is read and no timer runs.
  */
 final class UnaskedWakes {
-    /** The longest that a slot may have been an orphan. A time that fell in it is made up for, even if the last owner kept it too. */
+    /** The longest that a slot may have been an orphan. A time that fell in it is made up for, unless the job's result covers it. */
     private static final Duration CATCH_UP = Duration.ofMinutes(1);
 
     /** A wait is worked out again this often, since the store's clock may step or drift. */
@@ -54,6 +57,13 @@ final class UnaskedWakes {
 
     /** Requests a minute: such an app starts before those that nobody waits for, and after busy ones. */
     private static final int WORTH = 1;
+
+    /** One app's place in its schedule, as an agent passes it to its successor. */
+    record Saved(
+            AppRef app,
+            Definition definition,
+            StoreTime plannedAt,
+            @Nullable StoreTime due) {}
 
     private static final class Sleeper {
         final AppRef app;
@@ -72,6 +82,9 @@ final class UnaskedWakes {
 
         /** Whether the apps have been told to keep it running, since it was last able to run. */
         boolean isOn;
+
+        /** Whether its job was not over when it was last scanned. An earlier owner may have left that. */
+        boolean hasOpenJob;
 
         Sleeper(AppRef app) {
             this.app = app;
@@ -93,7 +106,7 @@ final class UnaskedWakes {
     private List<DefinitionEdit> editsRead = List.of();
     private long scans;
     private boolean scanning;
-    private boolean aPageIsBack;
+    private boolean owesScan;
     private boolean routing;
     private int routingAttempts;
     private Scheduler.Timer alarm = Scheduler.Timer.NONE;
@@ -102,6 +115,27 @@ final class UnaskedWakes {
         this.ownership = ownership;
         this.context = ownership.context();
         this.holding = holding;
+    }
+
+    List<Saved> save() {
+        return sleepers.values().stream()
+                .filter(sleeper -> sleeper.schedule != null)
+                .map(sleeper -> new Saved(sleeper.app, sleeper.definition, sleeper.plannedAt, sleeper.due))
+                .toList();
+    }
+
+    /** So the times that the last agent kept are not made up for, and those that came during the upgrade are. */
+    void restore(List<Saved> schedules) {
+        for (Saved saved : schedules) {
+            var sleeper = new Sleeper(saved.app());
+            sleeper.definition = saved.definition();
+            sleeper.schedule =
+                    saved.definition().schedule().map(Schedule::parse).orElse(null);
+            sleeper.plannedAt = saved.plannedAt();
+            sleeper.due = saved.due();
+            sleepers.put(saved.app().id(), sleeper);
+            owesScan = true;
+        }
     }
 
     /** Call it whenever the binding or the holding's phase may have changed. */
@@ -142,12 +176,25 @@ final class UnaskedWakes {
     private void wakeIfDue(Sleeper sleeper, StoreTime now) {
         boolean isTime = sleeper.due != null && !sleeper.due.since(now).isPositive();
         boolean turnsOn = !sleeper.isOn && sleeper.definition.alwaysOn().orElse(false);
-        if (sleeper.route == null || !(isTime || turnsOn)) {
+        boolean resumesJob = !sleeper.isOn && sleeper.hasOpenJob;
+        if (sleeper.route == null || !(isTime || turnsOn || resumesJob)) {
             return;
         }
         HeldApp app = holding.keep(sleeper.route.app());
         if (holding.admit(sleeper.route) != null) {
-            ownership.apps().wake(app, isTime ? Want.SCHEDULE : Want.ALWAYS_ON, WORTH);
+            if (isTime) {
+                ownership
+                        .apps()
+                        .wakeFor(
+                                app,
+                                requireNonNull(sleeper.schedule).latestBy(now).orElse(now),
+                                WORTH);
+            } else if (resumesJob) {
+                ownership.apps().wake(app, Want.SCHEDULE, WORTH);
+            }
+            if (turnsOn) {
+                ownership.apps().wake(app, Want.ALWAYS_ON, WORTH);
+            }
             sleeper.isOn = true;
             sleeper.plan(now, Duration.ZERO);
         }
@@ -157,9 +204,9 @@ final class UnaskedWakes {
         List<Branch> branches = binding.state().unaskedBranches();
         boolean isAsRead =
                 branches.equals(branchesRead) && binding.state().edits().equals(editsRead);
-        if (!scanning && (aPageIsBack || !isAsRead)) {
+        if (!scanning && (owesScan || !isAsRead)) {
             scanning = true;
-            aPageIsBack = false;
+            owesScan = false;
             long scan = ++scans;
             branchesRead = branches;
             editsRead = binding.state().edits();
@@ -197,7 +244,7 @@ final class UnaskedWakes {
                     Duration round = roster.timings().pageRound(roster.slots());
                     awaitReturn(lost, scan, Spans.min(pause.multipliedBy(2), round));
                 } else {
-                    aPageIsBack = true;
+                    owesScan = true;
                     review();
                 }
             });
@@ -230,6 +277,8 @@ final class UnaskedWakes {
             sleeper.isOn &= definition.version() == sleeper.definition.version() && !state.lost();
 
             sleeper.definition = definition;
+            JobResult job = holding.jobs().latest(id, state);
+            sleeper.hasOpenJob = sleeper.schedule != null && job != null && !job.isSettled();
             if (state.lost()) {
                 sleepers.remove(id); // It is found again when it is given a state.
             }

@@ -140,6 +140,20 @@ public record Definition(
         return key("schedule");
     }
 
+    /** How long one try of a scheduled job may run. */
+    public Duration jobTimeout() {
+        return key("job-timeout").map(Quantities::duration).orElse(Duration.ofHours(1));
+    }
+
+    public boolean setsJobTimeout() {
+        return key("job-timeout").isPresent();
+    }
+
+    /** How often a scheduled job may be begun for one of its times. */
+    public int jobTries() {
+        return key("job-tries").map(Integer::parseInt).orElse(3);
+    }
+
     public Optional<String> readyPath() {
         return key("ready-path");
     }

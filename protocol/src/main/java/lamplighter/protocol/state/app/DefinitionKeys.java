@@ -37,6 +37,7 @@ public final class DefinitionKeys {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
     private static final Pattern PATH = Pattern.compile("/[!-~&&[^#]]*");
     private static final Pattern CORES = Pattern.compile("[0-9]{1,4}(\\.[0-9]{1,3})?|\\.[0-9]{1,3}");
+    private static final Pattern TRIES = Pattern.compile("[1-9][0-9]?|100");
     private static final int LONGEST_SETTING = 512;
     private static final long LEAST_MEMORY = 16L << 20;
     private static final long MOST_MEMORY = 64L << 40;
@@ -68,7 +69,7 @@ public final class DefinitionKeys {
 
     /** Whether a box of format 3 would ignore it. */
     public static boolean needsFormat4(String key) {
-        return List.of("stop-timeout").contains(key);
+        return List.of("stop-timeout", "job-timeout", "job-tries").contains(key);
     }
 
     /** With one stand-in for every secret that is set. */
@@ -130,19 +131,20 @@ public final class DefinitionKeys {
                         require(!Words.of(words).stream().findFirst().orElse("").isEmpty(), "it names no program");
             case "memory" -> DefinitionKeys::checkMemory;
             case "cpu" -> DefinitionKeys::checkCores;
-            case "idle-timeout" ->
+            case "idle-timeout", "job-timeout" ->
                 time -> require(Quantities.duration(time).compareTo(Duration.ZERO) > 0, "it must be above 0");
             case "stop-timeout" -> DefinitionKeys::checkStopTimeout;
             case "always-on", "keep-alive" ->
                 word -> expect(word.equals("on") || word.equals("off"), word, "on or off");
             case "schedule" -> Schedule::parse;
+            case "job-tries" -> tries -> expect(TRIES.matcher(tries).matches(), tries, "a number from 1 to 100");
             case "ready-path" -> path -> expect(PATH.matcher(path).matches(), path, "a path such as /healthz");
             case "pools" -> pools -> List.of(pools.split(",", -1)).forEach(DefinitionKeys::checkName);
             case "prefer" -> DefinitionKeys::checkName;
             default ->
                 throw new IllegalArgumentException(
                         "there is no such key. Use image, command, env.NAME, secret.NAME,"
-                                + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, ready-path, pools, require.LABEL, prefer or keep-alive");
+                                + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, job-timeout, job-tries, ready-path, pools, require.LABEL, prefer or keep-alive");
         };
         if (!prefix.equals(VARIABLE) && !prefix.equals(SECRET) && !key.equals("command")) {
             require(value.length() <= LONGEST_SETTING, "its value has over " + LONGEST_SETTING + " characters");

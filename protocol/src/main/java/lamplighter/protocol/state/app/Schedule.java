@@ -6,6 +6,7 @@ import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.Optional;
 import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.kernel.time.StoreTime;
@@ -48,8 +49,19 @@ public final class Schedule {
     }
 
     public Optional<StoreTime> nextAfter(StoreTime moment) {
-        return times.nextExecution(Instant.ofEpochSecond(Math.floorDiv(moment.epochMillis(), 1000))
-                        .atZone(ZoneOffset.UTC))
-                .map(next -> new StoreTime(next.toInstant().toEpochMilli()));
+        return times.nextExecution(secondOf(moment)).map(Schedule::asStoreTime);
+    }
+
+    /** The last of its times to have come by that moment. */
+    public Optional<StoreTime> latestBy(StoreTime moment) {
+        return times.lastExecution(secondOf(moment).plusSeconds(1)).map(Schedule::asStoreTime);
+    }
+
+    private static ZonedDateTime secondOf(StoreTime moment) {
+        return Instant.ofEpochSecond(Math.floorDiv(moment.epochMillis(), 1000)).atZone(ZoneOffset.UTC);
+    }
+
+    private static StoreTime asStoreTime(ZonedDateTime time) {
+        return new StoreTime(time.toInstant().toEpochMilli());
     }
 }

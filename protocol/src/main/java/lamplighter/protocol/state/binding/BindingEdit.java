@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -123,6 +124,10 @@ public final class BindingEdit {
             suspicion = suspicion.holding(end.app().id(), null);
         }
         return state(state.edited(edit));
+    }
+
+    public BindingEdit jobs(Map<AppId, JobResult> results) {
+        return state(state.withJobs(results));
     }
 
     public BindingEdit state(SlotState next) {

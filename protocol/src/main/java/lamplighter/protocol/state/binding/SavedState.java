@@ -3,7 +3,9 @@ package lamplighter.protocol.state.binding;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Versions;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes null if the app has committed nothing, or if its state is lost
  * @param lost whether the bucket has lost the state. The app is then refused, since it must never start empty by itself.
  * @param definitions null if it has none. Where this is stored over another, null leaves that one's as they are.
+ * @param job null until a time of its schedule has come. It is kept with the definitions, and null leaves it as it is too.
  */
 public record SavedState(
         String app,
@@ -22,10 +25,11 @@ public record SavedState(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean lost,
 
-        @Nullable Versions definitions) {
+        @Nullable Versions definitions,
+        @Format4 @Nullable JobResult job) {
     public static final int MAX_BYTES = 4096;
-    public static final SavedState NONE = new SavedState("", null, false, null);
-    public static final SavedState LOST = new SavedState("", null, true, null);
+    public static final SavedState NONE = new SavedState("", null, false, null, null);
+    public static final SavedState LOST = new SavedState("", null, true, null, null);
 
     /** Takes away the definitions too. */
     public static final SavedState DROPPED = NONE.with(Versions.NONE);
@@ -34,11 +38,11 @@ public record SavedState(
     private static final int OVERHEAD = 57;
 
     public static SavedState of(String app, byte[] bytes) {
-        return new SavedState(app, bytes, false, null);
+        return new SavedState(app, bytes, false, null, null);
     }
 
     public static SavedState lostBy(String app) {
-        return new SavedState(app, null, true, null);
+        return new SavedState(app, null, true, null, null);
     }
 
     public Versions versions() {
@@ -46,16 +50,16 @@ public record SavedState(
     }
 
     public SavedState with(Versions versions) {
-        return new SavedState(app, bytes, lost, versions);
+        return new SavedState(app, bytes, lost, versions, job);
     }
 
     public SavedState named(String name) {
-        return new SavedState(name, bytes, lost, definitions);
+        return new SavedState(name, bytes, lost, definitions, job);
     }
 
-    /** The state, without the definitions. */
+    /** The state, without the definitions and the job's result. */
     public SavedState alone() {
-        return definitions == null ? this : new SavedState(app, bytes, lost, null);
+        return definitions == null && job == null ? this : new SavedState(app, bytes, lost, null, null);
     }
 
     public boolean isNone() {
@@ -81,6 +85,7 @@ public record SavedState(
         return OVERHEAD
                 + app.length()
                 + (bytes == null ? 0 : 4 * Math.ceilDiv(bytes.length, 3))
-                + (definitions == null ? 0 : Json.encode(definitions).length);
+                + (definitions == null ? 0 : Json.encode(definitions).length)
+                + (job == null ? 0 : Json.encode(job).length);
     }
 }

@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Versions;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param pages the root of the {@link StateTree}
  * @param edits to the definitions in the pages, in order. The owner's next write folds them in.
  * @param writtenOff lost pages that count as empty, until that write replaces them
+ * @param jobs the latest results of scheduled jobs, until that write folds them in too
  */
 public record SlotState(
         SortedMap<AppId, SavedState> recent,
@@ -34,8 +37,11 @@ public record SlotState(
         List<DefinitionEdit> edits,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        List<Branch> writtenOff) {
-    public static final SlotState EMPTY = new SlotState(new TreeMap<>(), List.of(), List.of(), List.of());
+        List<Branch> writtenOff,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @Format4 SortedMap<AppId, JobResult> jobs) {
+    public static final SlotState EMPTY =
+            new SlotState(new TreeMap<>(), List.of(), List.of(), List.of(), new TreeMap<>());
 
     static final int RECENT_BYTES = 8 << 10;
 
@@ -44,6 +50,7 @@ public record SlotState(
         pages = List.copyOf(pages);
         edits = List.copyOf(edits);
         writtenOff = List.copyOf(writtenOff);
+        jobs = Collections.unmodifiableSortedMap(jobs);
     }
 
     /** Null if only a page can tell. */
@@ -67,15 +74,19 @@ public record SlotState(
         }
         return versions.equals(Versions.NONE)
                 ? state.alone()
-                : new SavedState(name, state.bytes(), state.lost(), versions);
+                : new SavedState(name, state.bytes(), state.lost(), versions, jobs.getOrDefault(app, paged.job()));
     }
 
     /** With these states, and with the definitions of those that bring any. */
     public SlotState with(Map<AppId, SavedState> changes) {
         var next = new TreeMap<>(recent);
         var nextEdits = new ArrayList<>(edits);
+        var nextJobs = new TreeMap<>(jobs);
         changes.forEach((app, state) -> {
             next.put(app, state.alone());
+            if (state.job() != null) {
+                nextJobs.put(app, state.job());
+            }
             Versions versions = state.definitions();
             if (versions != null && (defines() || !versions.equals(Versions.NONE))) {
                 nextEdits.removeIf(edit -> edit.app().id().equals(app));
@@ -85,7 +96,13 @@ public record SlotState(
         if (pages.isEmpty()) {
             next.values().removeIf(SavedState::isNone);
         }
-        return new SlotState(next, pages, nextEdits, writtenOff);
+        return new SlotState(next, pages, nextEdits, writtenOff, nextJobs);
+    }
+
+    SlotState withJobs(Map<AppId, JobResult> results) {
+        var next = new TreeMap<>(jobs);
+        next.putAll(results);
+        return new SlotState(recent, pages, edits, writtenOff, next);
     }
 
     /** An app whose page is lost keeps one edit, however often it is changed. */
@@ -95,14 +112,14 @@ public record SlotState(
             if (earlier instanceof DefinitionEdit.Replace(AppRef app, Versions versions)
                     && app.id().equals(edit.app().id())) {
                 next.set(next.indexOf(earlier), new DefinitionEdit.Replace(edit.app(), edit.applyTo(versions)));
-                return new SlotState(recent, pages, next, writtenOff);
+                return new SlotState(recent, pages, next, writtenOff, jobs);
             }
         }
         if (edit instanceof DefinitionEdit.Replace) {
             next.removeIf(earlier -> earlier.app().id().equals(edit.app().id()));
         }
         next.add(edit);
-        return new SlotState(recent, pages, next, writtenOff);
+        return new SlotState(recent, pages, next, writtenOff, jobs);
     }
 
     SlotState writingOff(Branch page) {
@@ -110,13 +127,15 @@ public record SlotState(
                 recent,
                 pages,
                 edits,
-                Stream.concat(writtenOff.stream(), Stream.of(page)).toList());
+                Stream.concat(writtenOff.stream(), Stream.of(page)).toList(),
+                jobs);
     }
 
     /** Whether the binding holds too much, or a page may still hold state that was dropped. */
     public boolean needsFolding() {
         return !edits.isEmpty()
                 || !writtenOff.isEmpty()
+                || !jobs.isEmpty()
                 || sizeOf(recent) > RECENT_BYTES
                 || recent.values().stream().anyMatch(SavedState::isNone);
     }
@@ -127,20 +146,24 @@ public record SlotState(
     }
 
     public Stream<AppId> editedApps() {
-        return edits.stream().map(edit -> edit.app().id()).distinct();
+        return Stream.concat(edits.stream().map(edit -> edit.app().id()), jobs.keySet().stream())
+                .distinct();
     }
 
     /** Once all that it has of these apps is in the tree with that root. */
     SlotState folded(Set<AppId> apps, List<Branch> root) {
         var left = new TreeMap<>(recent);
         left.keySet().removeAll(apps);
+        var jobsLeft = new TreeMap<>(jobs);
+        jobsLeft.keySet().removeAll(apps);
         return new SlotState(
                 left,
                 root,
                 edits.stream()
                         .filter(edit -> !apps.contains(edit.app().id()) && !(edit instanceof DefinitionEdit.Finding))
                         .toList(),
-                writtenOff.stream().filter(page -> !apps.contains(page.first())).toList());
+                writtenOff.stream().filter(page -> !apps.contains(page.first())).toList(),
+                jobsLeft);
     }
 
     static int sizeOf(Map<AppId, SavedState> states) {

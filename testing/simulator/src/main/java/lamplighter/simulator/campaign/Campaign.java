@@ -19,6 +19,7 @@ import lamplighter.simulator.fault.CombinedFault;
 import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.EdgeFault;
 import lamplighter.simulator.fault.FaultSchedule;
+import lamplighter.simulator.fault.JobFault;
 import lamplighter.simulator.fault.OperatorAct;
 import lamplighter.simulator.fault.Redefinition;
 import lamplighter.simulator.fault.StoreFault;
@@ -45,6 +46,7 @@ public final class Campaign {
                     OperatorAct.values(),
                     AppChange.values(),
                     Redefinition.values(),
+                    JobFault.values(),
                     Damage.values(),
                     CombinedFault.values(),
                     FaultSchedule.Catch.values(),

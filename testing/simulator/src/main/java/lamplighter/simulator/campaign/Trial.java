@@ -23,6 +23,7 @@ import lamplighter.protocol.state.roster.Departure;
 import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
 import lamplighter.simulator.check.ComesToRest;
+import lamplighter.simulator.check.JobsHold;
 import lamplighter.simulator.check.Recovers;
 import lamplighter.simulator.check.RunsUnasked;
 import lamplighter.simulator.check.Violation;
@@ -30,6 +31,7 @@ import lamplighter.simulator.fault.AppChange;
 import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.Fault;
 import lamplighter.simulator.fault.FaultSchedule;
+import lamplighter.simulator.fault.JobFault;
 import lamplighter.simulator.fault.OperatorAct;
 import lamplighter.simulator.fault.Redefinition;
 import lamplighter.simulator.fault.Relocation;
@@ -120,6 +122,8 @@ public final class Trial {
         fleet.world().trace("SEED", fleet.spec()::toString);
         var rest = new ComesToRest(fleet, history);
         rest.install();
+        var jobs = new JobsHold(fleet, history);
+        jobs.install();
         fleet.setWorkload(someWorkload());
         // With small pages, a few apps make the catalog compact and split as millions would.
         fleet.makeCluster(
@@ -167,6 +171,9 @@ public final class Trial {
         if (random.chance(0.4)) {
             schedule.plan(random.someOf(List.of(Redefinition.values()), random.between(2, 8)), random.between(4, 16));
         }
+        if (random.chance(0.25)) {
+            schedule.plan(List.of(JobFault.values()), random.between(1, 4));
+        }
         fleet.runFor(FAULTY_PERIOD);
         heal();
         fleet.runFor(CALM.dividedBy(2));
@@ -185,6 +192,7 @@ public final class Trial {
         traffic.stop();
         new Recovers(fleet, history).within(LAST_CHECK.plus(allStarts()).plus(allRequests()));
         new RunsUnasked(fleet, history).afterIdling();
+        jobs.finish();
     }
 
     /** A quarter of the small fleets have apps with costs, which fill up to nine tenths of the boxes' memory. */

@@ -10,19 +10,25 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Branch;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.simulator.fleet.AppState;
+import org.jspecify.annotations.Nullable;
 
 /** What any binding says of its apps' state. It remembers every page that was ever stored, even if the bucket does not. */
 public final class TrueStates {
     /** In place of a count, for a state that is marked as lost. */
     static final long LOST = -1;
 
-    private record Contents(Map<AppId, Long> counts, Map<AppId, Versions> versions, List<Branch> branches) {}
+    private record Contents(
+            Map<AppId, Long> counts,
+            Map<AppId, Versions> versions,
+            Map<AppId, JobResult> jobs,
+            List<Branch> branches) {}
 
     private final Map<String, Contents> pages = new HashMap<>();
 
@@ -48,6 +54,16 @@ public final class TrueStates {
         return binding.state().over(app, SavedState.NONE.with(paged)).versions();
     }
 
+    public @Nullable JobResult jobIn(Binding binding, AppId app) {
+        JobResult paged = pagesOf(binding).stream()
+                .map(pages::get)
+                .map(page -> page == null ? null : page.jobs().get(app))
+                .filter(Objects::nonNull)
+                .findAny()
+                .orElse(null);
+        return binding.state().jobs().getOrDefault(app, paged);
+    }
+
     /** The keys of the pages that it reaches. */
     public List<String> pagesOf(Binding binding) {
         var keys = new ArrayList<String>();
@@ -59,7 +75,9 @@ public final class TrueStates {
         var versions = new HashMap<AppId, Versions>();
         page.states().forEach((app, state) -> versions.put(app, state.definitions()));
         versions.values().removeIf(Objects::isNull);
-        pages.put(key, new Contents(countsOf(page.states()), versions, page.branches()));
+        var jobs = new HashMap<AppId, JobResult>();
+        page.states().forEach((app, state) -> jobs.put(app, state.job()));
+        pages.put(key, new Contents(countsOf(page.states()), versions, jobs, page.branches()));
     }
 
     private void collect(int slot, List<Branch> branches, List<String> keys) {

@@ -12,6 +12,7 @@ public sealed interface Fault
                 OperatorAct,
                 AppChange,
                 Redefinition,
+                JobFault,
                 Damage,
                 CombinedFault,
                 Relocation {

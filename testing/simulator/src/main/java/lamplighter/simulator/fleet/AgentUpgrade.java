@@ -26,7 +26,7 @@ final class AgentUpgrade {
             SavedBox box,
             List<SavedApp> apps,
             List<SavedApp.Request> outlasting,
-            List<SavedApp.Owed> owed,
+            List<SavedApp.Asleep> asleep,
             List<SavedApp.Size> sizes) {}
 
     /** A box that has handed over, and the way by which the acting one hears of its requests. */
@@ -121,7 +121,7 @@ final class AgentUpgrade {
                                             last.box.save(),
                                             runs.hosted.save(last.requests),
                                             runs.hosted.saveOutlasting(last.requests),
-                                            runs.hosted.saveOwed(),
+                                            runs.hosted.saveAsleep(),
                                             runs.hosted.sizes()))),
                             State.class)
                     .orElseThrow();
@@ -144,7 +144,7 @@ final class AgentUpgrade {
                                     next.restored(app.slot(), app.id()),
                                     app,
                                     process -> retired.get((int) process).carrier)));
-            state.owed().forEach(app -> apps.restoreOwed(next.restored(app.slot(), app.id())));
+            state.asleep().forEach(app -> apps.restore(next.restored(app.slot(), app.id()), app.life()));
             state.outlasting()
                     .forEach(request -> apps.restore(
                             next.gate(),

@@ -269,8 +269,18 @@ final class ModelRun implements AppRun {
         switch (release) {
             case CRASHES -> crash();
             case NEVER_LISTENS -> fleet.observer().mayMove(app.app().name());
+            case JOB, FAILING_JOB -> traffic.after(JobSpec.lengthOf(app.definition()), this::finishJob);
             case HARMFUL -> fleet.world().timeline().after(apps.random.seconds(1, 5), this::harm);
             case GOOD, MISSING, UNKNOWN -> {}
+        }
+    }
+
+    private void finishJob() {
+        if (release == Release.FAILING_JOB) {
+            exit(Exit.OTHER, "exited with status 1");
+        } else if (!gone && !ending) {
+            fleet.observer().jobSucceeded(app);
+            exit(Exit.CLEAN, "exited with status 0");
         }
     }
 

@@ -47,6 +47,8 @@ public interface Observer {
     /** A run of the app has started, and read this state. */
     default void woke(Agent agent, RunTenure app, byte @Nullable [] state) {}
 
+    default void jobSucceeded(RunTenure run) {}
+
     /** The box has told a run to end that was neither idle nor failing. */
     default void stoppedInUse(Agent agent, Tenure tenure, AppRef app) {}
 

@@ -91,6 +91,13 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void jobSucceeded(RunTenure run) {
+        for (Observer observer : all) {
+            observer.jobSucceeded(run);
+        }
+    }
+
+    @Override
     public void woke(Agent agent, RunTenure app, byte @Nullable [] state) {
         for (Observer observer : all) {
             observer.woke(agent, app, state);

@@ -9,6 +9,9 @@ public enum Release {
     /** It exits at the end of its start. */
     CRASHES,
     NEVER_LISTENS,
+    /** It never listens, and exits with status 0 after as long as its {@link JobSpec} says. */
+    JOB,
+    FAILING_JOB,
     /** Its tag can be looked up, but no registry has its layers. */
     MISSING,
     /** No registry has its tag. */

@@ -365,7 +365,7 @@ public final class ObjectTable {
         return wholeSecond(frontEndMillis() + (shows(StoreQuirk.STAMPS_ROUND_UP) ? 999 : 0));
     }
 
-    StoreTime date() {
+    public StoreTime date() {
         return wholeSecond(frontEndMillis() + dateLeadMillis);
     }
 

@@ -1,0 +1,49 @@
+package lamplighter.protocol.state.app;
+
+import lamplighter.protocol.kernel.time.StoreTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of the latest time in an app's schedule. The owner stores it as each try begins and ends. So a later owner repeats no
+ * job that is done, takes up one that is not, and goes on counting its tries.
+ *
+ * @param due the time in the schedule
+ * @param status of the latest try, as are the version, the box and the time taken
+ * @param tries those that have begun
+ * @param cause null unless the latest try ended badly
+ */
+public record JobResult(
+        StoreTime due,
+        Status status,
+        int tries,
+        int triesLeft,
+        long version,
+        String box,
+        long tookMillis,
+        @Nullable String cause) {
+    public enum Status {
+        RUNNING,
+        /** It exited with status 0. */
+        SUCCEEDED,
+        FAILED,
+        TIMED_OUT,
+        /** It was stopped, or its box died. */
+        INTERRUPTED,
+        /** This version is a server, and no job. So nothing is stored of its later wakes. */
+        LISTENED
+    }
+
+    /** Whether nothing more is to happen for that time. */
+    public boolean isSettled() {
+        return status != Status.RUNNING && triesLeft == 0;
+    }
+
+    public JobResult ended(Status how, long millis, @Nullable String why) {
+        boolean isDone = how == Status.SUCCEEDED || how == Status.LISTENED;
+        return new JobResult(due, how, tries, isDone ? 0 : triesLeft, version, box, millis, why);
+    }
+
+    public JobResult withTries(int begun, int left) {
+        return new JobResult(due, status, begun, left, version, box, tookMillis, cause);
+    }
+}

@@ -1,0 +1,140 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.apps.RunTenure;
+import lamplighter.protocol.state.app.JobResult;
+import lamplighter.protocol.state.app.JobResult.Status;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.JobSpec;
+import lamplighter.simulator.fleet.Observer;
+import lamplighter.simulator.fleet.Release;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A scheduled job keeps its result and its count of tries, whatever becomes of its box. */
+class JobsTest extends Incident {
+    /** Where each run of the job began. */
+    private final List<BoxMachine> runs = new ArrayList<>();
+
+    @Test
+    void aJobThatHasSucceededIsNotMadeUpForByAnHeir() {
+        begin(new JobSpec(Release.JOB, 2, 3600, 3));
+        runFor(5);
+
+        runs.getFirst().powerOff();
+        runFor(120);
+
+        assertEnded(Status.SUCCEEDED, 1);
+    }
+
+    @Test
+    void norByTheSlotThatItMovesTo() {
+        begin(new JobSpec(Release.JOB, 2, 3600, 3));
+        runFor(5);
+
+        complete(fleet.operator()
+                .moveApp("job", allBut(runs.getFirst()).getFirst().name()));
+        runFor(120);
+
+        assertEnded(Status.SUCCEEDED, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 40, 103})
+    void anUpgradeInPlaceNeitherEndsNorRepeatsIt(int afterSeconds) {
+        begin(new JobSpec(Release.JOB, 100, 3600, 3));
+        runFor(afterSeconds);
+
+        upgrade(runs.getFirst());
+        runFor(200);
+
+        assertEnded(Status.SUCCEEDED, 1);
+    }
+
+    @Test
+    void norGivesItMoreTimeOrTries() {
+        begin(new JobSpec(Release.NEVER_LISTENS, 0, 60, 2));
+        runFor(45);
+        upgrade(runs.getFirst());
+        runFor(20);
+        upgrade(runs.getFirst());
+        runFor(300);
+
+        assertEnded(Status.TIMED_OUT, 2);
+        assertThat(result().tookMillis()).isBetween(60_000L, 63_000L);
+    }
+
+    @Test
+    void anHeirTakesUpAJobWhoseBoxDiedLongAfterItsTime() {
+        begin(new JobSpec(Release.JOB, 300, 3600, 3));
+        runFor(200);
+        assertThat(result().status()).isEqualTo(Status.RUNNING);
+
+        runs.getFirst().powerOff();
+        runFor(400);
+
+        assertEnded(Status.SUCCEEDED, 2);
+    }
+
+    @Test
+    void unlessThatWasItsLastTry() {
+        begin(new JobSpec(Release.JOB, 300, 3600, 1));
+        runFor(10);
+
+        runs.getFirst().powerOff();
+        runFor(400);
+
+        assertEnded(Status.INTERRUPTED, 1);
+    }
+
+    @Test
+    void failedTriesAreCountedAcrossBoxes() {
+        begin(new JobSpec(Release.FAILING_JOB, 1, 3600, 3));
+        runUntil(() -> runs.size() == 2);
+        runFor(3);
+
+        runs.getFirst().terminate(() -> {});
+        runFor(400);
+
+        assertEnded(Status.FAILED, 3);
+        assertThat(runs.getLast()).isNotSameAs(runs.getFirst());
+    }
+
+    private void begin(JobSpec job) {
+        open(3, 1);
+        fleet.watch(new Observer() {
+            @Override
+            public void woke(Agent agent, RunTenure app, byte[] state) {
+                if (app.app().name().equals("job")) {
+                    runs.add(agent.machine());
+                }
+            }
+        });
+        complete(fleet.operator().change(job.create("job", fleet)));
+        runUntil(() -> !runs.isEmpty());
+    }
+
+    private void upgrade(BoxMachine box) {
+        int before = box.agent().upgrades();
+        box.agent().upgrade();
+        runUntil(() -> box.agent().upgrades() > before);
+    }
+
+    private JobResult result() {
+        AppRow app = history.catalog().app("job");
+        return history.states().jobIn(history.binding(app.slot()), app.id());
+    }
+
+    private void assertEnded(Status status, int tries) {
+        assertThat(runs).hasSize(tries);
+        assertThat(result().status()).isEqualTo(status);
+        assertThat(result().tries()).isEqualTo(tries);
+        assertThat(result().isSettled()).isTrue();
+    }
+}
