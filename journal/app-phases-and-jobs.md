@@ -16,7 +16,7 @@ An app has one `Phase`, which holds that phase's data, and one step checks every
 not copied into that set: `Visitors` has them.
 
 The first commit changed nothing else. Seeds 1 to 600 had the same fingerprint before and after it (`1772d1534e832312`), which covers every write and event with its time.
-A review had expected to save 150 lines. It added about 290, most of them the table, the imports and the comments of five new files.
+A review had expected to save 150 lines. It added about 290, most of them the table, the imports and the comments of five new files. How a run is judged (`Outcomes`) and the hand-over (`AppUpgrade`) moved out later.
 
 What is to come has its place. A volume is opened in `Reading`, and its last save is awaited in `Saving`, which `Stopping` would then lead to. An early run is one more phase
 with a run, between `Queued` and `Starting`. `App.serve` gives requests only to `Serving`, and each switch over the phases stops compiling when one is added.

@@ -1,9 +1,6 @@
 package lamplighter.apps;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One app under one tenure: a state machine with one {@link Phase}, which only {@link #step} changes. It leaves its sleep when it
- * has {@link Visitors} or {@link Wants}, and is not pausing after a failure.
+ * has {@link Visitors} or {@link Wants}, and is not pausing after a failure. {@link Outcomes} judges how each run went.
  */
 final class App {
     private static final Duration SAVING_POLL = Duration.ofMillis(20);
@@ -34,6 +31,9 @@ final class App {
     /** Why it cannot start, through no fault of this box's. */
     private record Bar(String reason, String why, LocalTick foundAt) {}
 
+    final AppTenure tenure;
+    final Versions versions = new Versions();
+    final AppHealth health;
     final Wants wants = new Wants();
     final Job job;
     final Visitors visitors;
@@ -43,13 +43,8 @@ final class App {
     private final BoxContext box;
     private final AppHost host;
     private final Scheduler traffic;
-    private final AppTenure tenure;
     private final Runnable changed;
-    private final AppHealth health;
-    private final Versions versions = new Versions();
-
-    /** Paces the starts that nobody waits for. */
-    private final RestartBackoff unasked = new RestartBackoff();
+    private final Outcomes outcomes;
 
     private Phase phase = new Phase.Asleep();
     private Habits habits;
@@ -69,6 +64,7 @@ final class App {
         visitors = new Visitors(this, tenure, traffic);
         footprint = box.footprintOf(tenure.app());
         demand = new Demand(this, footprint, traffic);
+        outcomes = new Outcomes(this, host);
         habits = box.habitsOf(Definition.NONE);
     }
 
@@ -85,6 +81,15 @@ final class App {
         } else if (next instanceof Phase.Queued) {
             host.starts().add(this);
         }
+    }
+
+    /** In place of any step, for a new app whose run an earlier agent launched. */
+    void beginIn(Phase.Awake inherited) {
+        phase = inherited;
+        habits = box.habitsOf(versions.settled());
+        health.launched(inherited.run().definition());
+        host.starts().inherit(this);
+        setAwake(true);
     }
 
     // What makes it wanted.
@@ -165,7 +170,7 @@ final class App {
      */
     void tend(boolean hasRequests) {
         if (!isAwake()) {
-            if (!unasked.isWaiting(traffic.now()) && !job.isPausing()) {
+            if (!outcomes.isPausingUnasked()) {
                 wantIfAlwaysOn();
                 wakeIfWanted();
             }
@@ -193,7 +198,7 @@ final class App {
 
     // From Asleep to Serving.
 
-    private void wakeIfWanted() {
+    void wakeIfWanted() {
         if (phase instanceof Phase.Asleep && !health.isPausing() && isWanted()) {
             readOnceSaved();
         }
@@ -239,14 +244,14 @@ final class App {
                         "the bucket has lost its state, or it lacks its definition; 'lamplighter apps show %s' says what to do"
                                 .formatted(tenure.app().name()));
             }
-            case AppTenure.State.HeldBack(String why) -> { // Its wants stay, for when the hold is over.
+            case AppTenure.State.HeldBack(String why) -> {
                 callOffStart();
-                loseTurn(why);
+                outcomes.putOff(why);
                 bar("held-back", why);
             }
             case AppTenure.State.Unavailable _ -> {
                 callOffStart();
-                failTrial(DeployFailure.ofBox("its state cannot be read from the bucket"));
+                outcomes.failTrial(DeployFailure.ofBox("its state cannot be read from the bucket"));
                 visitors.takeAll().forEach(request -> request.turnAway(Refusal.BUCKET_AWAY));
             }
         }
@@ -298,24 +303,7 @@ final class App {
     void woke(WatchedRun run, boolean checked) {
         step(new Phase.Serving(run));
         host.starts().ready(this);
-        host.events()
-                .woke(tenure.app().name(), tenure.generation(), traffic.now().since(run.launchedAt));
-        wants.met();
-        job.met(JobResult.Status.LISTENED, run);
-        if (checked) {
-            answering();
-        }
-        served(run);
-    }
-
-    /** The run has become ready, or has finished its job. */
-    private void served(WatchedRun run) {
-        tenure.served(run.definition());
-        versions.served(run.definition()).ifPresent(setback -> tenure.failed(setback.failed(), setback.cause()));
-        if (run.isOnTrial()) {
-            redefine(new NextRun(run.definition(), null));
-            endTrial(Optional.empty());
-        }
+        outcomes.ready(run, checked);
     }
 
     // Starts that come to nothing.
@@ -329,7 +317,7 @@ final class App {
     }
 
     private void giveUpAndBar(String reason, String why) {
-        giveUp(why);
+        outcomes.giveUp(why);
         bar(reason, why);
     }
 
@@ -338,33 +326,13 @@ final class App {
         serveWaiting();
     }
 
-    /** No run is to be had now. */
-    private void giveUp(String why) {
-        loseTurn(why);
-        wants.startFailed(versions.settled());
-    }
-
-    private void loseTurn(String why) {
-        failTrial(DeployFailure.ofBox(why));
-        wants.setMadeWay(false);
-        unasked.failed(traffic.now(), traffic.now(), false);
-    }
-
-    /** Counts as a start that failed. */
     void foundNoImage(String why, LocalTick began) {
         callOffStart();
-        if (box.retired || hasLeft || !tenure.isOpen()) {
+        if (box.retired || !isStaying()) {
             serveWaiting();
             return;
         }
-        boolean onTrial = versions.hasTrial();
-        health.foundNoImage(versions.next());
-        unasked.failed(began, traffic.now(), false);
-        if (onTrial) {
-            trialFailed(why, AppRun.Exit.UNAVAILABLE);
-        } else {
-            failed(why, began, false, false);
-        }
+        outcomes.foundNoImage(why, began);
         reviseUnanswered();
         carryOn();
     }
@@ -374,18 +342,13 @@ final class App {
         if (!health.foundNoRoom(why)) {
             return;
         }
-        boolean isTooLarge = host.starts().isTooLarge(this);
-        if (versions.hasTrial()) {
-            failTrial(isTooLarge ? DeployFailure.ofVersion(why) : DeployFailure.ofBox(why));
-        } else if (!isTooLarge || !versions.fallBack(versions.next(), why)) {
-            giveUp(why);
+        if (outcomes.foundNoRoom(why, host.starts().isTooLarge(this))) {
+            callOffStart();
+            wakeIfWanted();
+        } else {
             visitors.takeAll()
                     .forEach(request -> request.refuse(Refusal.OVERLOADED, "The box has no room for another app."));
-            return;
         }
-        health.forgetLackOfRoom(); // The version before it may fit.
-        callOffStart();
-        wakeIfWanted();
     }
 
     // From Starting or Serving to Asleep.
@@ -393,8 +356,7 @@ final class App {
     /** Stops, and forgets its failures. Done once the run that it had is gone. */
     void stopThen(Runnable done) {
         Runnable afresh = () -> {
-            health.forgetFailures();
-            unasked.reset();
+            outcomes.forgetFailures();
             reviseUnanswered();
             done.run();
             wakeIfWanted();
@@ -449,35 +411,13 @@ final class App {
      */
     void gone(String why, @Nullable String fault, boolean asPlanned, AppRun.Exit exit) {
         var stopping = (Phase.Stopping) phase;
-        WatchedRun last = stopping.run();
         step(new Phase.Asleep());
         if (box.retired) {
             return;
         }
-        if (!asPlanned) {
-            unasked.failed(last.launchedAt, traffic.now(), last.activity.hasBegun());
-        }
         host.starts().gone(this);
         footprint.ended();
-        boolean triedInVain = job.isRunning() && exit != AppRun.Exit.CLEAN;
-        String cause = requireNonNullElse(fault, why);
-        Duration untilNextTry = triedInVain ? job.tryFailed(last, cause, fault == null, exit) : Duration.ZERO;
-        if (triedInVain && (fault == null || (exit != AppRun.Exit.UNAVAILABLE && !visitors.areWaiting()))) {
-            // A job that fails by itself says nothing against its box, so no other is asked for.
-            host.events().failed(tenure.app().name(), cause, untilNextTry);
-            wants.startFailed(versions.settled());
-        } else if (fault == null) {
-            host.events().fellAsleep(tenure.app().name(), why);
-        } else if (exit == AppRun.Exit.CLEAN && job.mayBe(last.definition())) {
-            jobSucceeded(why, last);
-        } else if (last.isOnTrial() && !last.activity.hasBegun()) {
-            trialFailed(fault, exit);
-        } else if (blamesItsVersion(last, exit) && versions.fallBack(last.definition(), fault)) {
-            fellBack(fault);
-        } else {
-            failed(fault, last.launchedAt, last.activity.hasBegun(), last.hasRequests());
-        }
-        job.review(wants, versions.settled());
+        outcomes.ended(stopping.run(), why, fault, asPlanned, exit);
         reviseUnanswered();
         stopping.whenGone().forEach(Runnable::run);
         setAwake(false);
@@ -491,151 +431,12 @@ final class App {
         }
     }
 
-    /** A job that fails may have done half its work, so an older build is no remedy. It is only tried again. */
-    private boolean blamesItsVersion(WatchedRun run, AppRun.Exit exit) {
-        return !run.activity.hasBegun()
-                && exit != AppRun.Exit.UNAVAILABLE
-                && (visitors.areWaiting() || !job.mayBe(run.definition()));
-    }
-
-    /** As after a failed trial, nobody is blamed or refused, and the next start follows at once. */
-    private void fellBack(String fault) {
-        host.events()
-                .failed(
-                        tenure.app().name(),
-                        "%s, so version %d is tried"
-                                .formatted(fault, versions.next().version()),
-                        Duration.ZERO);
-        wants.setMadeWay(true);
-    }
-
-    /** It never listened, which fails only its visitors. No other box is asked for, since that would do the work again. */
-    private void jobSucceeded(String why, WatchedRun run) {
-        wants.met();
-        job.met(JobResult.Status.SUCCEEDED, run);
-        if (!run.activity.hasBegun()) {
-            served(run);
-        }
-        unasked.reset();
-        if (visitors.areWaiting()) {
-            host.events().failed(tenure.app().name(), why, health.pauseAfter(why, run.launchedAt, false));
-        } else {
-            health.forgetFailures();
-            health.answered();
-            host.events().fellAsleep(tenure.app().name(), why);
-        }
-    }
-
-    private void failed(String fault, LocalTick began, boolean hadListened, boolean hadRequests) {
-        String cause = versions.endFallback(fault);
-        host.events().failed(tenure.app().name(), cause, health.failed(cause, began, hadListened, hadRequests));
-        wants.startFailed(versions.settled());
-    }
-
-    /** That says nothing about the box, or about the version that returns. */
-    private void trialFailed(String fault, AppRun.Exit exit) {
-        host.events().failed(tenure.app().name(), fault, Duration.ZERO);
-        failTrial(exit == AppRun.Exit.UNAVAILABLE ? DeployFailure.ofBox(fault) : DeployFailure.ofVersion(fault));
-    }
-
-    /** Does nothing if no version is on trial. */
-    private void failTrial(DeployFailure failure) {
-        if (versions.hasTrial()) {
-            endTrial(Optional.of(failure));
-        }
-    }
-
-    private void endTrial(Optional<DeployFailure> failure) {
-        wants.deployEnded(failure.isEmpty());
-        versions.endTrial(failure);
-    }
-
     private void setAwake(boolean awake) {
         Preparer preparer = host.preparer();
         if (preparer != null) {
             preparer.setAwake(tenure.app(), awake);
         }
         changed.run();
-    }
-
-    // An upgrade in place.
-
-    /** Only while it is awake. */
-    SavedApp save(CarriedRequests carried) {
-        WatchedRun run = run();
-        return new SavedApp(
-                tenure.tenure().slot(),
-                tenure.app().id(),
-                run.definition(),
-                versions.settled(),
-                run.firstGeneration(),
-                run.launchedAt,
-                isEnding(),
-                run.activity.save(),
-                (int) Math.round(demand.perMinute()),
-                demand.uses(),
-                run.toCarry().stream().map(carried::add).toList(),
-                life());
-    }
-
-    /** Empty if it is awake, or if a new {@code App} would be just like it. */
-    Optional<SavedApp.Asleep> saveIfAsleep() {
-        boolean matters = !wants.isEmpty() || wants.hasMadeWay() || job.hasResult();
-        return isAwake() || !matters || hasLeft || !tenure.isOpen()
-                ? Optional.empty()
-                : Optional.of(
-                        new SavedApp.Asleep(tenure.tenure().slot(), tenure.app().id(), life()));
-    }
-
-    private SavedApp.Life life() {
-        return new SavedApp.Life(phase.name(), wants.save(), job.save());
-    }
-
-    /** A start that the earlier agent had not launched begins again with its read. */
-    void restore(SavedApp.Life life) {
-        wants.restore(life.wants());
-        job.restore(life.job());
-        if (life.phase() != Phase.Name.ASLEEP) {
-            traffic.execute(this::wakeIfWanted);
-        }
-    }
-
-    /** Takes over the run that an earlier agent had, in the phase that it had. */
-    WatchedRun restore(SavedApp saved) {
-        versions.wasRead(new NextRun(saved.settled(), null));
-        habits = box.habitsOf(saved.settled());
-        footprint.expect(saved.perMinute(), saved.cost(), traffic.now());
-        var run = new WatchedRun(this, host, tenure, saved);
-        if (!run.launch(box.habitsOf(saved.running()), saved.phase() == Phase.Name.WORKING)) {
-            throw new IllegalStateException("the run of app " + tenure.app().name() + " was not handed over");
-        }
-        phase = switch (saved.phase()) {
-            case STARTING -> new Phase.Starting(run);
-            case WORKING -> new Phase.Working(run);
-            case SERVING, STOPPING -> new Phase.Serving(run); // One that was stopping is told to again, below.
-            case ASLEEP, SAVING, READING, QUEUED ->
-                throw new IllegalStateException("app %s has a run while %s".formatted(tenure.app(), saved.phase()));
-        };
-        Optional.ofNullable(saved.life()).ifPresent(this::restore);
-        health.launched(saved.running());
-        host.starts().inherit(this);
-        setAwake(true);
-        if (saved.ending()) {
-            run.stop();
-        } else if (run.activity.hasBegun()) {
-            tenure.served(saved.running());
-        }
-        return run;
-    }
-
-    /** Another agent looks after its run from now on. Returns the requests that stay. */
-    List<AppRequest> retire() {
-        host.starts().gone(this);
-        if (!isAwake()) {
-            return List.of();
-        }
-        run().stopWatching();
-        return run().toCarry();
     }
 
     // News of its requests, and of the lease.
@@ -721,7 +522,12 @@ final class App {
     }
 
     boolean isWanted() {
-        return visitors.count() > 0 || ((!wants.isEmpty() || visitors.areAtEdges()) && !hasLeft && tenure.isOpen());
+        return visitors.count() > 0 || ((!wants.isEmpty() || visitors.areAtEdges()) && isStaying());
+    }
+
+    /** Whether it may still be started with no visitor. */
+    boolean isStaying() {
+        return !hasLeft && tenure.isOpen();
     }
 
     boolean isReturning() {

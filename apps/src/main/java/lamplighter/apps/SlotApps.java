@@ -115,11 +115,11 @@ final class SlotApps {
     }
 
     Stream<SavedApp> save(CarriedRequests carried) {
-        return apps.values().stream().filter(usage -> usage.app.isAwake()).map(usage -> usage.app.save(carried));
+        return apps.values().stream().flatMap(usage -> upgradeOf(usage).saveIfAwake(carried).stream());
     }
 
     void restore(AppTenure app, SavedApp saved, Function<SavedApp.Request, AppRequest> standIns) {
-        WatchedRun run = usageOf(app).app.restore(saved);
+        WatchedRun run = upgradeOf(usageOf(app)).restore(saved);
         for (SavedApp.Request carried : saved.requests()) {
             AppRequest request = standIns.apply(carried);
             enter(request);
@@ -139,11 +139,11 @@ final class SlotApps {
     }
 
     Stream<SavedApp.Asleep> saveAsleep() {
-        return apps.values().stream().flatMap(usage -> usage.app.saveIfAsleep().stream());
+        return apps.values().stream().flatMap(usage -> upgradeOf(usage).saveIfAsleep().stream());
     }
 
     void restore(AppTenure app, SavedApp.Life life) {
-        usageOf(app).app.restore(life);
+        upgradeOf(usageOf(app)).restore(life);
     }
 
     void restoreOwed(AppTenure app) {
@@ -153,8 +153,12 @@ final class SlotApps {
     /** The agent has handed over. What no app has seen goes back to its edge, and from there to the next agent. */
     void passOn() {
         Set<AppRequest> staying = new HashSet<>(outlasting());
-        apps.values().forEach(usage -> staying.addAll(usage.app.retire()));
+        apps.values().forEach(usage -> staying.addAll(upgradeOf(usage).retire()));
         requests(request -> !staying.contains(request)).forEach(request -> request.turnAway(Refusal.MOVING));
+    }
+
+    private AppUpgrade upgradeOf(AppUsage usage) {
+        return new AppUpgrade(usage.app, box);
     }
 
     private AppUsage usageOf(AppTenure app) {
