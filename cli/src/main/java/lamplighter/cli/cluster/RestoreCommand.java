@@ -41,6 +41,11 @@ public final class RestoreCommand extends RecoveringCommand {
                     "Your word that the backup's fleet has stopped for good, for a restore into another bucket that cannot prove it.")
     private boolean sourceIsGone;
 
+    @Option(
+            names = "--skip-key-check",
+            description = "Restores even if the boxes seem to lack a key that the backup's secrets need.")
+    private boolean skipKeyCheck;
+
     @Override
     protected int run() {
         if (Stream.of(lostOnly, rehearsal, sourceIsGone).filter(given -> given).count() > 1) {
@@ -51,7 +56,7 @@ public final class RestoreCommand extends RecoveringCommand {
         if (lostOnly) {
             return restoreLost(archive);
         }
-        Restore restore = Restore.of(archive, progress());
+        Restore restore = Restore.of(archive, progress()).checkingKeys(!skipKeyCheck);
         progress().clear();
         prepareBucket();
         Restore.Result result = await(context ->

@@ -33,7 +33,10 @@ record NeededKeys(Map<KeyId, String> apps) {
         return new NeededKeys(apps);
     }
 
-    /** Fails if boxes run, and all lack one of the keys. It asks their beats, since the roster may be lost, or name the dead. */
+    /**
+     * Fails if boxes run, and all lack one of the keys. It asks their beats, since the roster may be lost, or name the dead. The boxes of a
+     * halted fleet write no beats, so there each one counts as running.
+     */
     CompletableFuture<Void> requireHeld(Context context) {
         return apps.isEmpty()
                 ? Futures.done()
@@ -43,11 +46,13 @@ record NeededKeys(Map<KeyId, String> apps) {
     private static CompletableFuture<List<Profile>> runningBoxes(Session session) {
         var running = new ArrayList<Profile>();
         var beats = new Beats(session);
-        return Futures.list(session.context(), Beat.PREFIX)
+        return session.refreshRoster()
+                .thenCompose(_ -> Futures.list(session.context(), Beat.PREFIX))
                 .thenCompose(listing -> session.each(
                         beats.boxes(listing),
                         box -> beats.read(box)
-                                .thenAccept(stored -> stored.filter(Beats.Stored::isRunning)
+                                .thenAccept(stored -> stored.filter(beat -> beat.isRunning()
+                                                || session.rosters().damage() != null)
                                         .ifPresent(
                                                 live -> running.add(live.beat().profile())))))
                 .thenApply(_ -> running);
@@ -58,7 +63,7 @@ record NeededKeys(Map<KeyId, String> apps) {
             if (!boxes.isEmpty() && boxes.stream().noneMatch(box -> box.labels().containsKey(key.label()))) {
                 throw OperatorException.conflict(
                         ("nothing was restored, since no running box has the key %s, which the backup's app %s needs."
-                                        + " Restart the boxes with it in their --secret-key-file. If it is lost, stop them, restore, and set the secrets again")
+                                        + " Restart the boxes with it in their --secret-key-file. If it is lost, or they have got it during a halt, add --skip-key-check")
                                 .formatted(key, app));
             }
         });

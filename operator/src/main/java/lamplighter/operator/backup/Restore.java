@@ -41,8 +41,10 @@ public final class Restore implements Replacement {
     private final BackupReader backup;
     private final NeededKeys keys;
     private final @Nullable OneFleet oneFleet;
+    private final boolean checksKeys;
 
-    private Restore(BackupReader backup, NeededKeys keys, @Nullable OneFleet oneFleet) {
+    private Restore(BackupReader backup, NeededKeys keys, @Nullable OneFleet oneFleet, boolean checksKeys) {
+        this.checksKeys = checksKeys;
         this.backup = backup;
         this.keys = keys;
         this.oneFleet = oneFleet;
@@ -52,12 +54,17 @@ public final class Restore implements Replacement {
     public static Restore of(Archive archive, Progress progress) {
         var backup = new BackupReader(archive);
         backup.verify(progress);
-        return new Restore(backup, NeededKeys.of(backup), null);
+        return new Restore(backup, NeededKeys.of(backup), null, true);
     }
 
     /** One that knows its bucket's address. Without that, it takes the bucket for the backup's own. */
     public Restore into(BucketAddress target, Buckets buckets, Purpose purpose) {
-        return new Restore(backup, keys, new OneFleet(backup.fleet(), target, buckets, purpose));
+        return new Restore(backup, keys, new OneFleet(backup.fleet(), target, buckets, purpose), checksKeys);
+    }
+
+    /** @param checks whether it refuses if the boxes all lack a key of its secrets */
+    public Restore checkingKeys(boolean checks) {
+        return new Restore(backup, keys, oneFleet, checks);
     }
 
     public static CompletableFuture<Result> run(
@@ -66,7 +73,7 @@ public final class Restore implements Replacement {
     }
 
     public CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
-        return keys.requireHeld(context)
+        return (checksKeys ? keys.requireHeld(context) : Futures.done())
                 .thenCompose(_ -> oneFleet == null ? Futures.done() : oneFleet.check(context))
                 .thenCompose(_ -> Recovery.replacing(context, this, policy, progress))
                 .thenApply(recovery -> new Result(

@@ -43,7 +43,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
     private static final String SHOP = "app0.example";
@@ -95,12 +94,7 @@ class BackupTest {
                 .containsExactly("age1...retired");
     }
 
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
-    }
-
     @Test
-    @ExpectedToFail(value = "journal/bugs/G631-halted-fleet-passes-the-key-check.md", withExceptions = Gap.class)
     void norIfThoseBoxesAreHalted() {
         var definitions = new AppDefinitions(cluster.context, cluster.changes, (_, _, _, _) -> "retired:AAAA");
         world.await(definitions.set(SHOP, Map.of("secret.S", "pw")));
@@ -111,10 +105,11 @@ class BackupTest {
         var restore = Restore.run(cluster.context, archive, RiderPolicy.NONE_CUT_OFF, Progress.NONE);
         world.runUntil(restore::isDone);
 
-        if (!restore.isCompletedExceptionally()) {
-            throw new Gap();
-        }
         assertThat(restore.exceptionNow()).hasMessageContainingAll("age1...retired", SHOP);
+        Restore unchecked = Restore.of(archive, Progress.NONE).checkingKeys(false);
+        assertThat(world.await(unchecked.run(cluster.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE))
+                        .keys())
+                .containsExactly("age1...retired");
     }
 
     @Test
