@@ -39,6 +39,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Ten million apps](ten-million-apps.md)
 - [Apps with ids, and changes in place](changes-in-place.md)
 - [A command's targets](command-targets.md)
+- [Preconditions and request ids](conditions.md)
 - [Where an app's definition lives](app-definitions.md)
 - [Storing what a deploy meant](deploy-intent.md)
 - [A version never changes](immutable-versions.md)

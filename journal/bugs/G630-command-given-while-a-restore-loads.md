@@ -7,6 +7,6 @@
 **Cause.** `Rebuild` takes the time from a listing before the load, and stamps the new catalog's release of names with it. A command from after that listing seems to have known of the restore.
 
 **Fix.** `NewCatalog` reads the store's time itself, after the catalog's pages are written and just before its head. Reading it in `Rebuild`, after the slots, passed the test too, but left out the pages, which take seconds for millions of names.
-A command with a precondition does not depend on that time at all.
+A command with a [precondition](../conditions.md) does not depend on that time at all.
 
 **Test.** `LateFirstReadTest.evenIfItWasGivenWhileARestoreLoaded`.

@@ -1,6 +1,6 @@
 # N13: a command that stalls before its first read acts on a later customer's name
 
-**Partly open.** Found by the design of [command targets](../command-targets.md#what-is-left).
+**A stated limit for callers who give no [precondition or request id](../conditions.md).** Found by the design of [command targets](../command-targets.md#what-is-left).
 
 **How it shows.** `hosts remove` is stopped before it has read the catalog. The operator repeats it elsewhere, and the name goes to another customer.
 The first command resumes, and removes that customer's hostname.
@@ -27,4 +27,4 @@ a script that removes, adds and removes a name. A stall before the command is pa
 and an operator who means the new customer then gives the same command. The arguments, the bucket and every reading of a clock are the same in both. The kernel's time of the process's start differs, but not if the wait was in a queue.
 The second must be obeyed, so the first is. A finer clock would only move the line between them.
 
-**Test.** `LateFirstReadTest`. Its `evenIfTheNamePassesOnWithinMomentsOfTheCommand` is expected to fail, as is `LateFleetCommandsTest.evenIfTheBoxIsDrainedWithinMomentsOfTheCommand`.
+**Test.** `ConditionsTest` has the same histories with conditions, and `LateFirstReadTest` without. Its `evenIfTheNamePassesOnWithinMomentsOfTheCommand` is expected to fail, as is `LateFleetCommandsTest.evenIfTheBoxIsDrainedWithinMomentsOfTheCommand`.

@@ -56,7 +56,7 @@ class Crosser:
             await self._console.insist("hosts", "remove", self._wildcard)
         else:
             other = self._random.choice([other for other in self._wild_apps if other != app])
-            await self._add(self._wildcard, other, [], None, "--replace")
+            await self._add(self._wildcard, other, [], None, "--replace", "--create-app")
 
     async def _add(self, hostname: str, app: str, edges: list[Node], cue: Cue | None, *flags: str) -> None:
         await self._change(["hosts", "add", hostname, "--app", app, *flags], edges, cue)

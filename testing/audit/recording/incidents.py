@@ -174,7 +174,7 @@ class Incidents:
 
     async def _move_later(self) -> None:
         await asyncio.sleep(MOVED_AFTER_S)
-        await self._console.insist("hosts", "add", MOVED, "--app", "after-the-split", "--replace")
+        await self._console.insist("hosts", "add", MOVED, "--app", "after-the-split", "--replace", "--create-app")
 
     async def _victim(self) -> tuple[Node, dict[str, str]]:
         """Picks among the boxes that hold a fair share, once the faults before have had time to pass."""

@@ -88,7 +88,8 @@ class Operator:
         """Adds a hostname, or gives it to another app."""
         hostname = self._random.choice(self.hostnames)
         app = self._random.choice([app for app in self._apps if app != self._added.get(hostname)])
-        if (await self._console.run("hosts", "add", hostname, "--app", app, "--replace", limit=limit)).code == 0:
+        command = ("hosts", "add", hostname, "--app", app, "--replace", "--create-app")
+        if (await self._console.run(*command, limit=limit)).code == 0:
             self._added[hostname] = app
 
     async def work(self, until: float, *, interrupted: bool = False) -> None:
@@ -135,7 +136,7 @@ class Mover:
         self._moves[hostname] += 1
         app = f"{hostname}-{self._moves[hostname]}"
         cue = self.taken if interrupted else None
-        await self._console.run("hosts", "add", hostname, "--app", app, "--replace", cue=cue)
+        await self._console.run("hosts", "add", hostname, "--app", app, "--replace", "--create-app", cue=cue)
 
     async def work(self, until: float) -> None:
         """Keeps the hostnames moving."""

@@ -54,6 +54,38 @@ async function defineAndDeploy(): Promise<void> {
   assert.deepEqual((await panel.confirmLost({ app })).confirmedApps, []);
 }
 
+async function repeatAndComeLate(): Promise<void> {
+  const signUp = { newApp: { app: "late" }, idempotencyKey: "sign-up 1" };
+  const { id } = await panel.createApp(signUp);
+  assert.equal((await panel.createApp(signUp)).id, id);
+  const late = { hostname: "late.test" };
+  await refused(409, panel.addHostname({ hostname, addHostnameRequest: { app: "ltae", replace: true } }));
+  await panel.addHostname({ ...late, addHostnameRequest: { app: "late", appId: id } });
+
+  const { etag } = await reader.getHostname(late);
+  const removal = { ...late, ifMatch: `"${etag}"`, idempotencyKey: "removal 1" };
+  await panel.removeHostname(removal);
+  await panel.addHostname({ ...late, addHostnameRequest: { app: "late" } });
+  await panel.removeHostname(removal);
+  await refused(412, panel.removeHostname({ ...late, ifMatch: etag }));
+
+  const seen = await reader.getAppRaw({ app: "late" });
+  const stale = { app: "late", ifMatch: seen.raw.headers.get("etag") ?? "" };
+  assert.deepEqual((await seen.value()).hostnames, ["late.test"]);
+  await panel.setApp({ ...stale, requestBody: { "env.A": "1" } });
+  await refused(412, panel.setApp({ ...stale, requestBody: { "env.A": "2" } }));
+  await refused(412, panel.deleteApp(stale));
+  await panel.deleteApp({ app: "late", ifMatch: id });
+
+  const ifMatch = (await reader.getCluster()).etag ?? "";
+  const setting = { requestBody: { "retry-reads": "on" }, ifMatch, idempotencyKey: "setting 1" };
+  await operator.setCluster(setting);
+  await operator.setCluster({ requestBody: { "retry-reads": "off" } });
+  await operator.setCluster(setting);
+  assert.equal((await reader.getCluster()).settings.retryReads, "off");
+  await refused(412, operator.drain({ target: { boxes: ["a"] }, ifMatch }));
+}
+
 async function listed(
   list: (page?: string) => Promise<[string[], string | null | undefined]>,
   page?: string,
@@ -115,4 +147,4 @@ async function lookAndLeave(): Promise<void> {
   await refused(404, reader.getApp({ app }));
 }
 
-defineAndDeploy().then(importAndList).then(operate).then(lookAndLeave);
+defineAndDeploy().then(repeatAndComeLate).then(importAndList).then(operate).then(lookAndLeave);

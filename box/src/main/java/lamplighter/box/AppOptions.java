@@ -323,4 +323,8 @@ final class AppOptions {
             super(Ports::parse);
         }
     }
+
+    boolean hasDefaultApp() {
+        return !containers.areAsked() || containers.hasDefaultImage();
+    }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -219,6 +220,9 @@ final class BoxOptions {
             throw new IllegalArgumentException("--label: a box has at most " + MOST_LABELS);
         }
         var all = new TreeMap<>(secrets.keys().labels());
+        if (!apps.hasDefaultApp()) {
+            all.putAll(Map.ofEntries(Profile.NO_DEFAULT_APP));
+        }
         for (String label : labels) {
             String[] parts = label.split("=", 2);
             if (parts.length < 2) {

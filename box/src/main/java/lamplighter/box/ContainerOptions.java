@@ -136,6 +136,10 @@ final class ContainerOptions {
                 .toList();
     }
 
+    boolean hasDefaultImage() {
+        return image != null;
+    }
+
     ContainerSpec defaults() {
         if (image == null && command != null) {
             throw new IllegalArgumentException("--image-command goes only with --app-image");

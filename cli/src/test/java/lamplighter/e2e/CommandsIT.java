@@ -200,4 +200,34 @@ class CommandsIT {
         assertThat(result.err()).contains(reason).doesNotContain("\tat ", "Exception");
         assertThat(result.out()).isEmpty();
     }
+
+    @Test
+    void aScriptsLateAndRepeatedChangesDoWhatItMeant() throws IOException {
+        try (var cluster = Cluster.start(dir)) {
+            String list = Files.writeString(
+                            dir.resolve("list.csv"), "hostname,app\nshop.test,alice\ntaken.test,alice\n")
+                    .toString();
+            cluster.ok("hosts", "add", "taken.test", "--app", "bob");
+            String[] signUp = {"hosts", "import", list, "--skip-bad", "--request-id", "sign-up 1"};
+            cluster.ok(signUp);
+            String tag = cluster.json("hosts", "show", "shop.test").path("etag").asText();
+            cluster.ok("hosts", "remove", "shop.test", "taken.test");
+
+            cluster.ok(signUp);
+            assertThat(cluster.json("hosts", "list").path("hostnames")).isEmpty();
+
+            cluster.ok("hosts", "add", "shop.test", "--app", "bob");
+            assertThat(cluster.run("hosts", "remove", "shop.test", "--if-match", tag)
+                            .err())
+                    .contains("the precondition failed");
+            assertThat(cluster.run("apps", "delete", "bob", "--if-match", "").exit())
+                    .isEqualTo(2);
+            assertThat(cluster.run("hosts", "add", "shop.test", "--app", "bbo", "--replace")
+                            .err())
+                    .contains("there is no app bbo");
+            assertThat(cluster.run("confirm-down", "box-1").exit()).isEqualTo(2);
+            assertThat(cluster.json("hosts", "show", "shop.test").path("app").asText())
+                    .isEqualTo("bob");
+        }
+    }
 }

@@ -72,7 +72,7 @@ class FailoverIT {
             JsonNode drained = assertMoved(edge, first);
             cluster.ok("undrain", first.path("box").asText());
 
-            cluster.ok("hosts", "add", SHOP, "--app", "other", "--replace");
+            cluster.ok("hosts", "add", SHOP, "--app", "other", "--replace", "--create-app");
             JsonNode replaced =
                     edge.served(SHOP, answer -> answer.path("app").asText().equals("other"));
             assertThat(generation(replaced)).isGreaterThan(generation(drained));

@@ -6,14 +6,18 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import lamplighter.edge.admin.Changes;
+import lamplighter.edge.admin.ConditionHeaders;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
 import lamplighter.operator.Orders;
 import lamplighter.operator.Progress;
+import lamplighter.operator.apps.AppConditions;
 import lamplighter.operator.apps.SlotSplit;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.CatalogMaintenance;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -43,8 +47,8 @@ final class CatalogChanges implements Changes {
     }
 
     @Override
-    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace, Exchange call) {
-        return run(call, catalog -> catalog.add(List.of(assignment), replace, Progress.NONE));
+    public CompletableFuture<HostChanges.Added> add(Assignment assignment, Permits permits, Exchange call) {
+        return run(call, catalog -> catalog.add(List.of(assignment), permits, Progress.NONE));
     }
 
     @Override
@@ -54,13 +58,13 @@ final class CatalogChanges implements Changes {
 
     @Override
     public CompletableFuture<Integer> deleteApp(String app, Exchange call) {
-        return run(call, catalog -> catalog.deleteApp(app));
+        return run(call, catalog -> AppConditions.delete(context, catalog, app));
     }
 
     @Override
     public <T> CompletableFuture<T> operate(Function<Operator, CompletableFuture<T>> operation, Exchange call) {
         LocalTick arrived = call.arrivedAt();
-        var sender = new Sender(call::isOpen, () -> context.now().since(arrived));
+        var sender = new Sender(call::isOpen, () -> context.now().since(arrived), conditionsOf(call));
         return run(call, catalog -> operation.apply(new Operator(context.sentBy(sender), catalog, Progress.NONE)));
     }
 
@@ -72,9 +76,15 @@ final class CatalogChanges implements Changes {
     }
 
     private <T> CompletableFuture<T> run(Exchange call, Function<HostChanges, CompletableFuture<T>> change) {
-        return CompletableFuture.completedFuture(
-                        changes.whileAwaited(call::isOpen).givenAt(call.arrivedAt()))
+        return CompletableFuture.completedFuture(changes.whileAwaited(call::isOpen)
+                        .givenAt(call.arrivedAt())
+                        .under(conditionsOf(call)))
                 .thenComposeAsync(change, context.scheduler())
                 .whenComplete((_, _) -> follower.readSoon());
+    }
+
+    /** A read's headers have not been validated, and mean nothing. */
+    private static Conditions conditionsOf(Exchange call) {
+        return call.isRead() ? Conditions.NONE : ConditionHeaders.of(call);
     }
 }

@@ -3,6 +3,7 @@ package lamplighter.operator;
 import java.util.Collection;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.state.catalog.AppRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,15 @@ public final class ConditionCheck {
     public static void require(Conditions conditions, String target, @Nullable String tag) {
         if (!conditions.admit(tag)) {
             throw failed(target + (tag == null ? " does not exist" : " has changed since it was read"));
+        }
+    }
+
+    /** For a write of the catalog, which has an app's id and not its version. */
+    public static void requireSameApp(Conditions conditions, String name, @Nullable AppRow app) {
+        if (app == null || app.isDeleting()) {
+            require(conditions, "app " + name, null);
+        } else if (!conditions.admitSomeVersionOf(app.id().text())) {
+            throw failed("app " + name + " is another app than the one that was read");
         }
     }
 

@@ -1,6 +1,7 @@
 package lamplighter.operator;
 
 import java.util.List;
+import lamplighter.protocol.kernel.calls.Futures;
 
 /** Why an operator's action was not done. The message says what happened and what to try. */
 public final class OperatorException extends RuntimeException {
@@ -54,6 +55,11 @@ public final class OperatorException extends RuntimeException {
 
     public static OperatorException damage(String what) {
         return new OperatorException(Kind.UNUSABLE, what + "; run 'lamplighter recover'");
+    }
+
+    /** Whether a future has failed with a refusal of that kind. */
+    public static boolean is(Kind kind, Throwable failure) {
+        return Futures.cause(failure) instanceof OperatorException refusal && refusal.kind == kind;
     }
 
     public Kind kind() {

@@ -174,13 +174,14 @@ public final class Session {
      * As {@link #amendRoster}, for a change to the {@link RosterChoices}, which a later one may reverse. It is not written
      * again if it has held at any time since this session first read the roster, by our write or by a repeat of the command.
      */
-    public CompletableFuture<Void> amendChoices(Function<Roster, Optional<Change>> wanted) {
+    public CompletableFuture<Void> amendChoices(
+            RosterConditions conditions, Function<Roster, Optional<Change>> wanted) {
         var _ = choicesCopy.read();
-        return amendRoster(roster -> wanted.apply(roster).map(change -> {
+        return amendRoster(conditions.guarding(roster -> wanted.apply(roster).map(change -> {
                     Meanwhile.checkAwaited(sender);
                     checkNeverHeld(wanted);
                     return change;
-                }))
+                })))
                 .thenCompose(_ -> copyChoices());
     }
 

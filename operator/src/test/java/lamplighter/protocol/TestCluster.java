@@ -48,6 +48,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Usage;
@@ -85,6 +86,9 @@ public final class TestCluster {
 
     /** For the apps of a slot that is handed over. */
     public boolean canTryDeploys = true;
+
+    /** Of the boxes that start from now on. */
+    public final Map<String, String> labels = new TreeMap<>();
 
     /** What boxes were told that an app's next run is of. */
     public final List<Definition> redefined = new ArrayList<>();
@@ -254,7 +258,15 @@ public final class TestCluster {
         Context own = view.apply(machine.context());
         var box = new Box(
                 own,
-                new Profile(name, name.startsWith("eu-") ? "eu" : "pool", name + ":1", "key", 1, release),
+                new Profile(
+                        name,
+                        name.startsWith("eu-") ? "eu" : "pool",
+                        name + ":1",
+                        "key",
+                        1,
+                        release,
+                        new TreeMap<>(labels),
+                        Resources.NONE),
                 new Surroundings(
                         new NoApps(name), Memory.NONE, new CacheInMemory(), new OperatorMover(own), Signer.NONE));
         machines.put(name, machine);

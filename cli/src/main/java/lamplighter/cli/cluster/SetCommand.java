@@ -1,10 +1,12 @@
 package lamplighter.cli.cluster;
 
 import java.util.List;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.OperatorCommand;
 import lamplighter.cli.common.Pairs;
 import lamplighter.node.operations.SettingsEdit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +27,9 @@ import picocli.CommandLine.Parameters;
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })
 final class SetCommand extends OperatorCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
+
     @Parameters(arity = "1..*", paramLabel = "KEY=VALUE", description = "One of the keys below.")
     private List<String> pairs;
 

@@ -92,8 +92,8 @@ public abstract class OperatorCommand implements Callable<Integer> {
     }
 
     protected final <T> T await(Node on, Function<Context, CompletableFuture<T>> action) {
-        Context context =
-                on.context().sentBy(new Sender(() -> true, () -> BootClock.now().since(givenAt)));
+        Context context = on.context()
+                .sentBy(new Sender(() -> true, () -> BootClock.now().since(givenAt), ConditionOptions.of(spec)));
         try {
             return CompletableFuture.completedFuture(context)
                     .thenComposeAsync(action, context.scheduler())

@@ -2,11 +2,13 @@ package lamplighter.cli.fleet;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.operations.FleetJson;
 import lamplighter.operator.BoxIncarnation;
 import lamplighter.operator.fleet.Confirmation;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,6 +19,9 @@ import picocli.CommandLine.Parameters;
         },
         footer = "%nExample:%n  lamplighter confirm-down box-17:5f0c2e9a41d7b863 box-18:c41e07b2d95a3f68")
 public final class ConfirmDownCommand extends ReportingCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
+
     @Parameters(paramLabel = "BOX:INCARNATION", arity = "1..*", description = "As 'status' prints them.")
     private List<String> names;
 

@@ -2,16 +2,20 @@ package lamplighter.cli.fleet;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.node.Durations;
 import lamplighter.node.operations.FleetJson;
 import lamplighter.operator.fleet.DrainTarget;
 import lamplighter.protocol.kernel.Context;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code drain} and {@code evict} share. */
 abstract class EmptyingCommand extends ReportingCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
 
     @Option(
             names = "--timeout",

@@ -1,5 +1,6 @@
 package lamplighter.cli.fleet;
 
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.operations.FleetJson;
 import lamplighter.operator.fleet.DrainTarget;
@@ -12,6 +13,9 @@ import picocli.CommandLine.Mixin;
         description = "Lets drained or evicted boxes, or a pool, take hostnames again.",
         footer = "%nExample:%n  lamplighter undrain box-17")
 public final class UndrainCommand extends ReportingCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
+
     @Mixin
     private TargetOptions options;
 

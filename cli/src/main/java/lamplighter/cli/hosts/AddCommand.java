@@ -1,9 +1,13 @@
 package lamplighter.cli.hosts;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import lamplighter.cli.common.Converters;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.Hostname;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,17 +29,25 @@ final class AddCommand extends AddingCommand {
             description = "The app that serves them (default: for each, an app of the same name).")
     private @Nullable String app;
 
+    @Option(
+            names = "--expect-app-id",
+            paramLabel = "ID",
+            description = "Changes nothing unless that app exists, and has this id.")
+    private @Nullable String appId;
+
     @Override
     protected int run() {
-        HostChanges.Added added = add(
-                usable(() -> hostnames.stream()
-                        .map(Hostname::normalise)
-                        .distinct()
-                        .map(hostname -> new Assignment(hostname, app))
-                        .toList()),
-                true,
-                false,
-                false);
+        if (appId != null && app == null) {
+            throw wrongUsage("--expect-app-id goes only with --app");
+        }
+        AppId id = appId == null ? null : usable(() -> new AppId(requireNonNull(appId)));
+        List<Assignment> assignments = usable(() -> hostnames.stream()
+                .map(Hostname::normalise)
+                .distinct()
+                .map(hostname -> new Assignment(hostname, app, id))
+                .toList());
+        HostChanges.Added added =
+                add(assignments, assignments, usable(() -> Permits.forOneApp(replace, id != null, createApp)), false);
         report(json(added), text(added));
         return 0;
     }

@@ -2,12 +2,14 @@ package lamplighter.cli.hosts;
 
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
-import lamplighter.operator.recovery.LostApps;
+import lamplighter.operator.apps.AppConditions;
 import lamplighter.protocol.state.catalog.AppName;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -20,6 +22,9 @@ import picocli.CommandLine.Parameters;
         },
         footer = "%nExample:%n  lamplighter apps confirm-lost shop blog")
 final class ConfirmLostCommand extends ReportingCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
+
     @Parameters(paramLabel = "APP", description = "The apps' names.")
     private List<String> apps = new ArrayList<>();
 
@@ -32,7 +37,7 @@ final class ConfirmLostCommand extends ReportingCommand {
             throw wrongUsage("name some apps or give --all, not both");
         }
         List<String> names = usable(() -> apps.stream().map(AppName::check).toList());
-        List<String> confirmed = await(context -> LostApps.confirm(context, all ? null : names));
+        List<String> confirmed = await(context -> AppConditions.confirmLost(context, all ? null : names));
         report(
                 AppJson.confirmedLost(confirmed),
                 confirmed.isEmpty()

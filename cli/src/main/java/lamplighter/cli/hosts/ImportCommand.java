@@ -19,6 +19,7 @@ import lamplighter.cli.common.Words;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -63,7 +64,11 @@ final class ImportCommand extends AddingCommand {
         while (problems.isEmpty() || !rows.isEmpty()) {
             boolean goesAhead = skipBad || problems.isEmpty();
             try {
-                HostChanges.Added added = add(rows, adopt, startEmpty, !goesAhead);
+                HostChanges.Added added = add(
+                        hosts.assignments(),
+                        rows,
+                        Permits.forImport(replace, adopt, startEmpty, createApp),
+                        !goesAhead);
                 if (!goesAhead) {
                     break;
                 }

@@ -1,12 +1,14 @@
 package lamplighter.cli.hosts;
 
 import java.time.Duration;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.Converters;
 import lamplighter.node.Durations;
 import lamplighter.node.operations.AppJson;
 import lamplighter.operator.apps.AppMove;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -17,6 +19,8 @@ import picocli.CommandLine.Option;
         },
         footer = "%nExample:%n  lamplighter apps move shop --to box-17")
 final class MoveAppCommand extends AppCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
 
     @Option(
             names = "--to",

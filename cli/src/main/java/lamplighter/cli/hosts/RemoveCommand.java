@@ -1,10 +1,12 @@
 package lamplighter.cli.hosts;
 
 import java.util.List;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.ReportingCommand;
 import lamplighter.cli.common.Words;
 import lamplighter.protocol.state.catalog.Hostname;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -12,6 +14,9 @@ import picocli.CommandLine.Parameters;
         description = "Removes hostnames. Their apps keep their state.",
         footer = "%nExample:%n  lamplighter hosts remove shop.example.com")
 final class RemoveCommand extends ReportingCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
+
     @Parameters(arity = "1..*", paramLabel = "HOSTNAME", description = "A name or a wildcard, as it was added.")
     private List<String> hostnames;
 

@@ -1,10 +1,12 @@
 package lamplighter.cli.hosts;
 
 import java.time.Duration;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.node.Durations;
 import lamplighter.node.operations.AppJson;
 import lamplighter.operator.apps.AppRestart;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -15,6 +17,8 @@ import picocli.CommandLine.Option;
         },
         footer = "%nExample:%n  lamplighter apps restart shop")
 final class RestartAppCommand extends AppCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
 
     @Option(
             names = "--timeout",

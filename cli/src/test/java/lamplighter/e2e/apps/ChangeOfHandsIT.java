@@ -95,7 +95,7 @@ class ChangeOfHandsIT {
         assertThat(callPausedEdge(
                         "DELETE /v1/hostnames/" + ALIAS,
                         "",
-                        () -> cluster.ok("hosts", "add", ALIAS, "--app=later", "--replace")))
+                        () -> cluster.ok("hosts", "add", ALIAS, "--app=later", "--replace", "--create-app")))
                 .contains("may have changed hands");
         assertThat(cluster.ok("hosts", "list")).contains(ALIAS);
     }

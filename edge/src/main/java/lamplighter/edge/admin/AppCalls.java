@@ -9,10 +9,10 @@ import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Scope;
 import lamplighter.node.operations.AppJson;
 import lamplighter.operator.OperatorException;
+import lamplighter.operator.apps.AppConditions;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.AppMove;
 import lamplighter.operator.apps.AppRestart;
-import lamplighter.operator.recovery.LostApps;
 import lamplighter.operator.status.AppReport;
 import lamplighter.operator.status.RowList;
 import lamplighter.protocol.state.catalog.AppName;
@@ -30,12 +30,12 @@ final class AppCalls {
         server.get("/v1/apps", calls.read(AppCalls::list))
                 .get("/v1/apps/*", calls.read(AppCalls::show))
                 .route("POST", "/v1/apps", Scope.APPS, calls.creation(AppCalls::create))
-                .route("PATCH", "/v1/apps/*", Scope.APPS, calls.change(AppCalls::set))
-                .route("POST", "/v1/apps/*/deploy", Scope.APPS, calls.change(AppCalls::deploy))
-                .route("POST", "/v1/apps/*/rollback", Scope.APPS, calls.change(AppCalls::rollback))
-                .route("POST", "/v1/apps/*/restart", Scope.APPS, calls.change(AppCalls::restart))
-                .route("POST", "/v1/apps/*/move", Scope.APPS, calls.change(AppCalls::move))
-                .route("POST", "/v1/apps/*/confirm-lost", Scope.APPS, calls.change(AppCalls::confirmLost));
+                .route("PATCH", "/v1/apps/*", Scope.APPS, calls.conditionalChange(AppCalls::set))
+                .route("POST", "/v1/apps/*/deploy", Scope.APPS, calls.conditionalChange(AppCalls::deploy))
+                .route("POST", "/v1/apps/*/rollback", Scope.APPS, calls.conditionalChange(AppCalls::rollback))
+                .route("POST", "/v1/apps/*/restart", Scope.APPS, calls.conditionalChange(AppCalls::restart))
+                .route("POST", "/v1/apps/*/move", Scope.APPS, calls.conditionalChange(AppCalls::move))
+                .route("POST", "/v1/apps/*/confirm-lost", Scope.APPS, calls.conditionalChange(AppCalls::confirmLost));
     }
 
     private static Operation list(Arguments given) {
@@ -105,6 +105,6 @@ final class AppCalls {
 
     private static Operation confirmLost(Arguments given) {
         List<String> apps = List.of(given.app());
-        return operator -> LostApps.confirm(operator.context(), apps).thenApply(AppJson::confirmedLost);
+        return operator -> AppConditions.confirmLost(operator.context(), apps).thenApply(AppJson::confirmedLost);
     }
 }

@@ -71,6 +71,12 @@ final class Arguments {
         }
     }
 
+    /** @param areChecked see {@link ConditionHeaders#validate} */
+    Arguments forChange(boolean areChecked) {
+        ConditionHeaders.validate(exchange, areChecked);
+        return this;
+    }
+
     String app() {
         return AppName.check(exchange.rest());
     }

@@ -36,12 +36,17 @@ final class Calls {
         return answering(reading, 200, call);
     }
 
+    /** For an operation that does not check its sender's conditions. A call that has any is refused. */
     Consumer<Exchange> change(Function<Arguments, Operation> call) {
-        return answering(changing, 200, call);
+        return answering(changing, 200, given -> call.apply(given.forChange(false)));
+    }
+
+    Consumer<Exchange> conditionalChange(Function<Arguments, Operation> call) {
+        return answering(changing, 200, given -> call.apply(given.forChange(true)));
     }
 
     Consumer<Exchange> creation(Function<Arguments, Operation> call) {
-        return answering(changing, 201, call);
+        return answering(changing, 201, given -> call.apply(given.forChange(true)));
     }
 
     /** For a change that has more to do before it answers. */
@@ -58,7 +63,7 @@ final class Calls {
                                 operator -> operation.apply(operator).thenApply(body -> body), exchange),
                         (body, failure) -> {
                             if (failure == null) {
-                                exchange.json(status, body);
+                                ConditionHeaders.withTag(exchange, body).json(status, body);
                             } else {
                                 report(exchange, failure);
                             }

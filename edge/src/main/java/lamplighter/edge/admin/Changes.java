@@ -7,13 +7,14 @@ import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
 
 /**
  * Changes to the catalog, for any thread. A future fails as those of {@link HostChanges} do. Each {@linkplain HostChanges#givenAt dates} from its
- * call's arrival, and goes on only {@linkplain HostChanges#whileAwaited while that is open}.
+ * call's arrival, has its {@link ConditionHeaders}, and goes on only {@linkplain HostChanges#whileAwaited while that is open}.
  */
 public interface Changes {
-    CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace, Exchange call);
+    CompletableFuture<HostChanges.Added> add(Assignment assignment, Permits permits, Exchange call);
 
     CompletableFuture<Integer> remove(String hostname, Exchange call);
 

@@ -55,11 +55,15 @@ final class FleetCalls {
                         "/v1/cluster",
                         calls.read(_ -> operator ->
                                 ClusterSettings.show(operator.context()).thenApply(ClusterJson::of)))
-                .route("PATCH", "/v1/cluster", Scope.FLEET, calls.change(FleetCalls::set))
-                .route("POST", "/v1/drain", Scope.FLEET, calls.change(FleetCalls::drain))
-                .route("POST", "/v1/undrain", Scope.FLEET, calls.change(FleetCalls::undrain))
-                .route("POST", "/v1/boxes/*/evict", Scope.FLEET, calls.change(FleetCalls::evict))
-                .route("POST", "/v1/boxes/*/confirm-down", Scope.FLEET, calls.change(FleetCalls::confirmDown));
+                .route("PATCH", "/v1/cluster", Scope.FLEET, calls.conditionalChange(FleetCalls::set))
+                .route("POST", "/v1/drain", Scope.FLEET, calls.conditionalChange(FleetCalls::drain))
+                .route("POST", "/v1/undrain", Scope.FLEET, calls.conditionalChange(FleetCalls::undrain))
+                .route("POST", "/v1/boxes/*/evict", Scope.FLEET, calls.conditionalChange(FleetCalls::evict))
+                .route(
+                        "POST",
+                        "/v1/boxes/*/confirm-down",
+                        Scope.FLEET,
+                        calls.conditionalChange(FleetCalls::confirmDown));
     }
 
     private Operation top(Arguments given) {

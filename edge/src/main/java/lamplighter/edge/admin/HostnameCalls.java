@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
 /** {@code hosts list}, {@code show} and {@code import}, as HTTP calls. {@link Writes} has those for one hostname. */
 final class HostnameCalls {
     private static final String IMPORT =
-            "{\"hostnames\": [{\"hostname\", \"app\", \"app_id\"}], \"replace\", \"adopt\", \"start_empty\", \"dry_run\"}";
+            "{\"hostnames\": [{\"hostname\", \"app\", \"app_id\"}], \"replace\", \"adopt\", \"start_empty\", \"create_app\", \"dry_run\"}";
 
     record Import(
             @Nullable List<@Nullable Entry> hostnames,
             boolean replace,
             boolean adopt,
             boolean startEmpty,
+            boolean createApp,
             boolean dryRun) {}
 
     record Entry(
@@ -41,7 +42,7 @@ final class HostnameCalls {
         Consumer<Exchange> list = calls.read(given -> list(given, fleet));
         server.get("/v1/hostnames", exchange -> (exchange.query("q") == null ? list : search).accept(exchange))
                 .get("/v1/hostnames/*/report", calls.read(HostnameCalls::show))
-                .route("POST", "/v1/hostnames", Scope.APPS, calls.change(HostnameCalls::add));
+                .route("POST", "/v1/hostnames", Scope.APPS, calls.conditionalChange(HostnameCalls::add));
     }
 
     /** The names are the bucket's, so none that was confirmed is missed. Where each is served is this edge's view. */
@@ -73,7 +74,7 @@ final class HostnameCalls {
                 throw new IllegalArgumentException(assignment.hostname() + " is given twice, with different apps");
             }
         }
-        var permits = new Permits(body.replace(), body.adopt(), body.startEmpty());
+        var permits = Permits.forImport(body.replace(), body.adopt(), body.startEmpty(), body.createApp());
         return operator -> (body.dryRun()
                         ? operator.changes().preview(assignments, permits)
                         : operator.changes().add(assignments, permits, operator.progress()))

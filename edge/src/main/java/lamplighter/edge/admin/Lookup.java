@@ -19,7 +19,7 @@ record Lookup(int status, Map<String, Object> fields) {
     static Lookup of(Fleet fleet, String hostname, Decision decision) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("hostname", hostname);
-        return switch (decision) {
+        Lookup found = switch (decision) {
             case Decision.Forward route -> {
                 fields.put("app", route.app());
                 fields.put("app_id", route.route().app().id().text());
@@ -31,6 +31,14 @@ record Lookup(int status, Map<String, Object> fields) {
             case Decision.Hold(Refusal refusal) -> dark(fleet.mapping(hostname), refusal, fields);
             case Decision.AwaitRead _ -> dark(fleet.mapping(hostname), Refusal.STALE_CATALOG, fields);
         };
+        // The catalog may have changed since the decision, and a tag must be that of the app which is shown.
+        Mapping mapping = fleet.mapping(hostname);
+        if (mapping != null
+                && mapping.hostname().equals(hostname)
+                && mapping.app().id().text().equals(fields.get("app_id"))) {
+            fields.put("etag", mapping.host().tag(mapping.app()));
+        }
+        return found;
     }
 
     /** For a row that was read from the bucket, which this edge may not have caught up with. */

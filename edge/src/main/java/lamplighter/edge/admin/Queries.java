@@ -50,6 +50,7 @@ final class Queries {
             if (lookup.status() == 503) {
                 exchange.header("retry-after", "1");
             }
+            ConditionHeaders.withTag(exchange, lookup.fields());
             exchange.json(lookup.status(), lookup.fields());
         });
     }

@@ -6,7 +6,8 @@ import java.util.function.BooleanSupplier;
 import lamplighter.node.admin.Exchange;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.hosts.Assignment;
-import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.operator.hosts.Permits;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;
@@ -20,10 +21,12 @@ final class Writes {
 
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
-    record Body(@Nullable String app, boolean replace) {}
+    record Body(@Nullable String app, @Nullable String appId, boolean replace, boolean createApp) {}
 
     private record Request(
-            String hostname, Body body, @Nullable Duration maxWait) {}
+            Assignment assignment,
+            Permits permits,
+            @Nullable Duration maxWait) {}
 
     private record Deletion(String name, @Nullable Duration maxWait) {}
 
@@ -38,38 +41,31 @@ final class Writes {
     }
 
     void put(Exchange exchange) {
-        Arguments.parse(exchange, given -> new Request(given.hostname(), body(given), maxWait(given)))
-                .ifPresent(request -> {
-                    var assignment =
-                            new Assignment(request.hostname(), request.body().app());
-                    calls.run(
-                            exchange,
-                            () -> changes.add(assignment, request.body().replace(), exchange),
-                            (added, failure) -> {
-                                if (failure != null) {
-                                    Calls.report(exchange, failure);
-                                    return;
-                                }
-                                int status = added.added() > 0 ? 201 : 200;
-                                if (request.maxWait() == null) {
-                                    exchange.json(status, Map.of("hostname", request.hostname()));
-                                    return;
-                                }
-                                BooleanSupplier followed = changes.followed();
-                                Polling.until(
-                                        exchange,
-                                        request.maxWait(),
-                                        () -> followed.getAsBoolean() && isServed(assignment),
-                                        served -> exchange.json(
-                                                served ? status : 202,
-                                                Lookup.of(fleet, request.hostname())
-                                                        .fields()));
-                            });
-                });
+        Arguments.parse(exchange, Writes::request).ifPresent(request -> {
+            Assignment assignment = request.assignment();
+            calls.run(exchange, () -> changes.add(assignment, request.permits(), exchange), (added, failure) -> {
+                if (failure != null) {
+                    Calls.report(exchange, failure);
+                    return;
+                }
+                int status = added.added() > 0 ? 201 : 200;
+                if (request.maxWait() == null) {
+                    exchange.json(status, Map.of("hostname", assignment.hostname()));
+                    return;
+                }
+                BooleanSupplier followed = changes.followed();
+                Polling.until(
+                        exchange, request.maxWait(), () -> followed.getAsBoolean() && isServed(assignment), served -> {
+                            Map<String, Object> route =
+                                    Lookup.of(fleet, assignment.hostname()).fields();
+                            ConditionHeaders.withTag(exchange, route).json(served ? status : 202, route);
+                        });
+            });
+        });
     }
 
     void delete(Exchange exchange) {
-        Arguments.parse(exchange, given -> new Deletion(given.hostname(), maxWait(given)))
+        Arguments.parse(exchange, given -> new Deletion(given.hostname(), maxWait(given.forChange(true))))
                 .ifPresent(request -> calls.run(
                         exchange,
                         () -> changes.remove(request.name(), exchange),
@@ -82,7 +78,7 @@ final class Writes {
     }
 
     void deleteApp(Exchange exchange) {
-        Arguments.parse(exchange, given -> new Deletion(given.app(), maxWait(given)))
+        Arguments.parse(exchange, given -> new Deletion(given.app(), maxWait(given.forChange(true))))
                 .ifPresent(request -> calls.run(
                         exchange,
                         () -> changes.deleteApp(request.name(), exchange),
@@ -97,7 +93,7 @@ final class Writes {
             @Nullable Duration maxWait,
             BooleanSupplier isGone,
             Map<String, String> reply) {
-        if (failure != null && !isNotFound(failure)) {
+        if (failure != null && !OperatorException.is(OperatorException.Kind.NOT_FOUND, failure)) {
             Calls.report(exchange, failure);
             return;
         }
@@ -122,17 +118,23 @@ final class Writes {
         return mapping != null && mapping.hostname().equals(hostname) ? mapping.host() : null;
     }
 
-    private static Body body(Arguments given) {
-        Body body = given.body(Body.class, "{\"app\": NAME, \"replace\": BOOLEAN}");
-        return body.app() == null ? body : new Body(AppName.check(body.app()), body.replace());
+    private static Request request(Arguments given) {
+        String hostname = given.hostname();
+        Body body = given.body(
+                Body.class, "{\"app\": NAME, \"app_id\": ID, \"replace\": BOOLEAN, \"create_app\": BOOLEAN}");
+        if (body.appId() != null && body.app() == null) {
+            throw new IllegalArgumentException("app_id goes only with app");
+        }
+        return new Request(
+                new Assignment(
+                        hostname,
+                        body.app() == null ? null : AppName.check(body.app()),
+                        body.appId() == null ? null : new AppId(body.appId())),
+                Permits.forOneApp(body.replace(), body.appId() != null, body.createApp()),
+                maxWait(given.forChange(true)));
     }
 
     private static @Nullable Duration maxWait(Arguments given) {
         return given.duration("wait", LONGEST_WAIT);
-    }
-
-    private static boolean isNotFound(Throwable failure) {
-        return Futures.cause(failure) instanceof OperatorException refusal
-                && refusal.kind() == OperatorException.Kind.NOT_FOUND;
     }
 }

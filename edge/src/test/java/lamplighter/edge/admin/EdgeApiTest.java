@@ -28,6 +28,7 @@ import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.hosts.Permits;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.state.app.Route;
@@ -66,8 +67,8 @@ class EdgeApiTest implements Changes {
     }
 
     @Override
-    public CompletableFuture<HostChanges.Added> add(Assignment assignment, boolean replace, Exchange call) {
-        written.add(assignment.hostname() + " " + assignment.app() + " " + replace);
+    public CompletableFuture<HostChanges.Added> add(Assignment assignment, Permits permits, Exchange call) {
+        written.add(assignment.hostname() + " " + assignment.app() + " " + permits.replace());
         return completedFuture(new HostChanges.Added(1, 0, 0));
     }
 
@@ -94,10 +95,13 @@ class EdgeApiTest implements Changes {
         return () -> !behind;
     }
 
-    private CompletableFuture<HttpResponse<String>> send(String method, String path, String body) {
+    private CompletableFuture<HttpResponse<String>> send(String method, String path, String body, String... header) {
         var request = HttpRequest.newBuilder(URI.create(base + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .header("Authorization", "Bearer secret");
+        if (header.length > 0) {
+            request.headers(header);
+        }
         return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 
@@ -105,11 +109,42 @@ class EdgeApiTest implements Changes {
         return send("GET", path, "").join();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "If-Match, ''",
+        "If-Match, W/\"aa.1\"",
+        "If-Match, 'aa.1,'",
+        "If-Match, None",
+        "Idempotency-Key, ''",
+        "If-None-Match, *"
+    })
+    void aConditionThatCannotBeCheckedChangesNothing(String header, String value) {
+        for (String call : List.of(
+                "DELETE /v1/hostnames/shop.example",
+                "PUT /v1/hostnames/shop.example",
+                "DELETE /v1/apps/shop",
+                "POST /v1/apps/shop/restart")) {
+            String[] parts = call.split(" ", -1);
+            assertThat(send(parts[0], parts[1], "", header, value).join().statusCode())
+                    .as(call)
+                    .isEqualTo(400);
+        }
+        assertThat(written).isEmpty();
+    }
+
+    @Test
+    void onlyAHostnamesOwnRowGivesItATag() {
+        assertThat(get("/v1/hostnames/shop.example").headers().firstValue("etag"))
+                .hasValue("\"" + "a".repeat(32) + ".1\"");
+        assertThat(get("/v1/hostnames/www.blog.example").headers().firstValue("etag"))
+                .isEmpty();
+    }
+
     @Test
     void aLookupSaysWhereAHostnameIsServedOrWhyNot() {
         assertThat(get("/v1/hostnames/SHOP.example.").body()).isEqualToIgnoringWhitespace("""
                 {"hostname": "shop.example", "app": "shop", "app_id": "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa", "slot": 0, "box": "box-0000", "incarnation": "run-0",
-                 "address": "127.0.0.1:0", "generation": 1}""");
+                 "address": "127.0.0.1:0", "generation": 1, "etag": "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa.1"}""");
         fleet.kill(0, "silent");
         var dark = get("/v1/hostnames/shop.example");
         assertThat(dark.statusCode()).isEqualTo(503);

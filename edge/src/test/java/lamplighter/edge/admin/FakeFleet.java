@@ -91,6 +91,7 @@ final class FakeFleet implements Fleet {
                 SlotClasses.NONE,
                 null,
                 null,
+                null,
                 Format.NEWEST);
     }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.UncheckedIOException;
@@ -35,6 +36,8 @@ public final class Exchange {
     private final byte[] body;
     private final String rest;
     private final Map<String, List<String>> query;
+    private final HttpHeaders requestHeaders;
+    private final boolean isRead;
     private final Runnable finished;
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final AtomicBoolean answered = new AtomicBoolean();
@@ -51,6 +54,8 @@ public final class Exchange {
         this.rest = rest;
         this.query = query;
         this.finished = finished;
+        requestHeaders = request.headers();
+        isRead = request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         body = ByteBufUtil.getBytes(request.content());
         headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
     }
@@ -72,6 +77,15 @@ public final class Exchange {
 
     public Set<String> queryNames() {
         return query.keySet();
+    }
+
+    /** Each line of that header of the request. */
+    public List<String> requestHeader(String name) {
+        return requestHeaders.getAll(name);
+    }
+
+    public boolean isRead() {
+        return isRead;
     }
 
     public byte[] body() {

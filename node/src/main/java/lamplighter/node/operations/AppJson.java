@@ -66,7 +66,11 @@ public final class AppJson {
                 .put("hostname", hostname)
                 .put("app", row.app())
                 .put("app_id", report.app().id().text());
-        return ownership(row.name().equals(hostname) ? json : json.put("wildcard", row.name()), report);
+        return ownership(
+                row.name().equals(hostname)
+                        ? json.put("etag", row.tag(report.app()))
+                        : json.put("wildcard", row.name()),
+                report);
     }
 
     public static ObjectNode listed(AppRow app) {

@@ -33,7 +33,8 @@ public final class ClusterJson {
                 .put("retry-reads", onOrOff(settings.retryReads()))
                 .put("secret-key", settings.secretKey())
                 .put("slots", view.catalog().slotLimit());
-        return json.put("lease_ms", lease.toMillis())
+        return json.put("etag", roster.choicesTag())
+                .put("lease_ms", lease.toMillis())
                 .put("rehearsal", settings.rehearsal())
                 .put("epoch", roster.epoch())
                 .put("generation_floor", roster.floor())

@@ -35,6 +35,7 @@ public final class FleetJson {
                 .put("unread_slots", status.unreadSlots())
                 .put("boxes", roster.members().size())
                 .put("epoch", roster.epoch())
+                .put("etag", roster.choicesTag())
                 .put("lease_ms", roster.timings().lease().toMillis());
         BoxReport.tally(status.boxes(), BoxReport::state).forEach(json.putObject("states")::put);
         BoxReport.tally(status.beating(), box -> box.profile().version()).forEach(json.putObject("versions")::put);

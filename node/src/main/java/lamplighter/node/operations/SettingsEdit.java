@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import lamplighter.node.Parsing;
 import lamplighter.node.secrets.SealingKey;
 import lamplighter.operator.OperatorException;
+import lamplighter.operator.RosterConditions;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.recovery.RideNotice;
@@ -25,13 +28,15 @@ import lamplighter.protocol.state.roster.Roster;
 public final class SettingsEdit {
 
     private final List<UnaryOperator<Settings>> steps = new ArrayList<>();
+    private final SortedMap<String, String> given;
     private final Set<String> keys;
     private UnaryOperator<Settings> rideOut = UnaryOperator.identity();
     private OptionalInt slots = OptionalInt.empty();
 
     /** @throws IllegalArgumentException for an unknown key, or a bad value */
     public SettingsEdit(Map<String, String> pairs) {
-        keys = Set.copyOf(pairs.keySet());
+        given = new TreeMap<>(pairs);
+        keys = given.keySet();
         pairs.forEach(this::add);
         var _ = applyTo(Settings.DEFAULT); // Settings check their own ranges.
     }
@@ -46,6 +51,10 @@ public final class SettingsEdit {
     }
 
     private CompletableFuture<Applied> apply(Operator operator, Roster roster, int limit) {
+        var conditions = new RosterConditions(operator.context(), "cluster set", given);
+        if (!conditions.isDue(roster)) {
+            return finishRepeat(operator, roster, limit);
+        }
         if (slots.orElse(limit) < limit) {
             throw refusal("slots is %d, and can only be raised".formatted(limit));
         }
@@ -69,9 +78,18 @@ public final class SettingsEdit {
                         ? RideNotice.give(operator.context(), wanted.ride(), operator.progress())
                         : CompletableFuture.completedFuture(operator.context()))
                 // First, because they can still be refused, and because more slots may need the new budget.
-                .thenCompose(context -> ClusterSettings.set(context, this::applyTo))
+                .thenCompose(context -> ClusterSettings.set(context, conditions, this::applyTo))
                 .thenCompose(_ -> fitSlots(operator.changes(), after.mostSlots(limit), limit))
                 .thenApply(now -> new Applied(now < limit ? List.of(lowered(limit, now)) : List.of(), warnings));
+    }
+
+    /** The first command may have ended between the settings and the slots. Those follow only while its settings still stand. */
+    private CompletableFuture<Applied> finishRepeat(Operator operator, Roster roster, int limit) {
+        int most = new Deadlines(roster.timings(), roster.slots()).mostSlots(slots.orElse(limit));
+        boolean isOpen = applyTo(roster.settings()).equals(roster.settings())
+                && slots.stream().allMatch(wanted -> limit < wanted && wanted <= most);
+        return (isOpen ? fitSlots(operator.changes(), most, limit) : CompletableFuture.completedFuture(limit))
+                .thenApply(_ -> new Applied(List.of(), List.of()));
     }
 
     /** A new budget caps them. Otherwise a later import would open more slots than it can rebind in time. */

@@ -14,6 +14,7 @@ import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -64,7 +65,10 @@ public final class AppDefinitions {
         });
         return checked(keys)
                 .thenCompose(_ -> registry.create(
-                        id, hasKeys, roster -> first.apply(roster, id).constraint()))
+                        id,
+                        hasKeys,
+                        roster -> first.apply(roster, id).constraint(),
+                        DefinitionKeys.withSecretsHidden(keys)))
                 .thenCompose(read -> {
                     AppRow app = requireNonNull(read.app());
                     boolean isOurs = app.id().equals(id);
@@ -89,7 +93,22 @@ public final class AppDefinitions {
                                     ? completedFuture(defined)
                                     : ClassMove.steer(context, changes, app.ref(), definition.constraint())
                                             .thenApply(_ -> defined));
-                });
+                })
+                .exceptionallyCompose(failure ->
+                        OperatorException.is(OperatorException.Kind.CONFLICT, failure) && registry.requested() != null
+                                ? madeByARepeat(name, registry.requested(), failure)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The name was taken, but by this very request. */
+    private CompletableFuture<Defined> madeByARepeat(String name, @Nullable AppId id, Throwable refusal) {
+        return AppReport.ofApp(context, name)
+                .thenCompose(report -> report.app().id().equals(id)
+                                && !report.app().isGone()
+                                && !report.app().isDeleting()
+                                && !report.app().isBeingCreated()
+                        ? completedFuture(new Defined(report.app().ref(), report.versions()))
+                        : CompletableFuture.failedFuture(refusal));
     }
 
     /** Completes once the app's next run will be of the new version, and no run is left where that does not allow one. */

@@ -3,6 +3,7 @@ package lamplighter.operator.apps;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Strings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +33,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppMove {
     /** @param from null if the app had no owner */
-    public record Result(int slot, @Nullable String from, String to) {}
+    public record Result(int slot, @Nullable String from, String to) {
+        private static Result parse(String stored) {
+            String[] parts = stored.split(",", -1);
+            return new Result(Integer.parseInt(parts[0]), Strings.emptyToNull(parts[1]), parts[2]);
+        }
+
+        private String stored() {
+            return slot + "," + Strings.nullToEmpty(from) + "," + to;
+        }
+    }
 
     private final Session session;
     private final HostChanges changes;
@@ -56,10 +66,23 @@ public final class AppMove {
      */
     public static CompletableFuture<Result> run(
             Context context, String name, @Nullable String to, Duration limit, Progress progress) {
+        return AppConditions.once(
+                        context,
+                        List.of(name),
+                        () -> moveTo(context, name, to, limit, progress).thenApply(Result::stored),
+                        "apps move",
+                        name,
+                        Objects.toString(to, ""))
+                .thenApply(Result::parse);
+    }
+
+    private static CompletableFuture<Result> moveTo(
+            Context context, String name, @Nullable String to, Duration limit, Progress progress) {
         var changes = new HostChanges(context);
         return Session.once(
                 context,
                 session -> Placed.app(session, changes, name)
+                        .thenApply(app -> AppConditions.checkId(context, app))
                         .thenCompose(app -> Meanwhile.of(session).thenApply(meanwhile -> {
                             meanwhile.checkNone(
                                     change -> SlotMove.isMoveOf(app.slot(), change),

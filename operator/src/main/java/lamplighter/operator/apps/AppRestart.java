@@ -1,6 +1,8 @@
 package lamplighter.operator.apps;
 
+import com.google.common.base.Strings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.Meanwhile;
@@ -24,10 +26,21 @@ public final class AppRestart {
 
     /** Completes once no run from before this call can serve, with the box that ran it, if the app had an owner. */
     public static CompletableFuture<Optional<String>> run(Context context, String name, Duration limit) {
+        return AppConditions.once(
+                        context,
+                        List.of(name),
+                        () -> restart(context, name, limit).thenApply(box -> box.orElse("")),
+                        "apps restart",
+                        name)
+                .thenApply(box -> Optional.ofNullable(Strings.emptyToNull(box)));
+    }
+
+    private static CompletableFuture<Optional<String>> restart(Context context, String name, Duration limit) {
         var changes = new HostChanges(context);
         return Session.once(
                 context,
                 session -> Placed.app(session, changes, name)
+                        .thenApply(app -> AppConditions.checkId(context, app))
                         .whenComplete((_, _) -> Meanwhile.checkAwaited(context.sender()))
                         .thenCompose(app -> Placed.read(session, app.slot())
                                 .thenCompose(placed -> session.within(

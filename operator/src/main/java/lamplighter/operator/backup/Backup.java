@@ -34,6 +34,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.RequestRow;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterChoices;
@@ -110,6 +111,7 @@ public final class Backup {
                                         + " went back to an older version than a box has seen");
                             }
                             last.rowsIn(Range.SLOTS)
+                                    .filter(row -> !(row instanceof RequestRow))
                                     .gather(Gatherers.windowFixed(ROWS_IN_A_FILE))
                                     .forEach(writer::rows);
                             return writer.finish(new Manifest.Fleet(

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
+import lamplighter.operator.RosterConditions;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.catalog.CatalogHead;
@@ -31,13 +32,18 @@ public final class ClusterSettings {
                                 catalog.head())));
     }
 
-    /** The change is applied to the newest settings, so two operators who set different keys both get their way. */
     public static CompletableFuture<Settings> set(Context context, UnaryOperator<Settings> change) {
+        return set(context, new RosterConditions(context), change);
+    }
+
+    /** The change is applied to the newest settings, so two operators who set different keys both get their way. */
+    public static CompletableFuture<Settings> set(
+            Context context, RosterConditions conditions, UnaryOperator<Settings> change) {
         return Session.once(
                 context,
                 session -> session.roster()
                         .thenCompose(_ -> Meanwhile.of(session))
-                        .thenCompose(meanwhile -> session.amendChoices(roster -> {
+                        .thenCompose(meanwhile -> session.amendChoices(conditions, roster -> {
                             Settings wanted = consistent(change.apply(roster.settings()));
                             if (wanted.equals(roster.settings())) {
                                 return Optional.empty();

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.BoxIncarnation;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
+import lamplighter.operator.RosterConditions;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.roster.Change;
@@ -27,12 +28,16 @@ public final class Confirmation {
                 context,
                 session -> session.roster().thenCompose(seen -> {
                     Meanwhile.checkAwaited(session.sender());
+                    var conditions = new RosterConditions(context, "confirm-down", down);
+                    if (!conditions.isDue(seen)) {
+                        return CompletableFuture.completedFuture(List.<BoxIncarnation>of());
+                    }
                     List<BoxIncarnation> waiting =
                             seen.unconfirmed().stream().map(BoxIncarnation::of).toList();
                     down.stream()
                             .filter(named -> !waiting.contains(named))
                             .forEach(named -> refuseIfMistaken(seen, named, down));
-                    return session.amendRoster(roster -> confirming(roster, down))
+                    return session.amendRoster(conditions.guarding(roster -> confirming(roster, down)))
                             .thenApply(_ -> down.stream()
                                     .distinct()
                                     .filter(waiting::contains)

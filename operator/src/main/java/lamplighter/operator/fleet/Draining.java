@@ -21,6 +21,7 @@ import lamplighter.operator.Beats;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.operator.RosterConditions;
 import lamplighter.operator.Session;
 import lamplighter.operator.Slots;
 import lamplighter.operator.status.OwnerSurvey;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class Draining {
     private final Session session;
     private final DrainTarget target;
+    private final RosterConditions conditions;
     private final Progress progress;
 
     /** The slots of which the boxes have been seen to be the heir or owner, and those of them that no other box owns yet. */
@@ -62,7 +64,9 @@ public final class Draining {
     /** Whether a box was marked before, and so may have released some slots. */
     private boolean repeated;
 
-    private Draining(Session session, DrainTarget target, Progress progress) {
+    private Draining(Session session, String command, DrainTarget target, Progress progress) {
+        conditions = new RosterConditions(
+                session.context().sentBy(session.sender()), command, new TreeSet<>(target.marks()));
         this.session = session;
         this.target = target;
         this.progress = progress;
@@ -77,7 +81,7 @@ public final class Draining {
     public static CompletableFuture<Integer> drain(
             Context context, DrainTarget target, boolean force, Duration limit, Progress progress) {
         return Session.once(context, session -> {
-            var draining = new Draining(session, target, progress);
+            var draining = new Draining(session, "drain", target, progress);
             var checks = new DrainChecks(session, draining.target);
             return checks.checkKnown()
                     .thenCompose(meanwhile -> (force
@@ -95,7 +99,7 @@ public final class Draining {
     /** As {@link #drain}, without the box's help. */
     public static CompletableFuture<Integer> evict(Context context, String box, Duration limit, Progress progress) {
         return Session.once(context, session -> {
-            var draining = new Draining(session, DrainTarget.boxes(List.of(box)), progress);
+            var draining = new Draining(session, "evict", DrainTarget.boxes(List.of(box)), progress);
             var checks = new DrainChecks(session, draining.target);
             return checks.checkKnown()
                     .thenCompose(meanwhile -> draining.evict(box, meanwhile, limit))
@@ -106,7 +110,7 @@ public final class Draining {
     /** Completes with whether any of it was drained. A pool's boxes lose their own marks too. */
     public static CompletableFuture<Boolean> undrain(Context context, DrainTarget target) {
         return Session.once(context, session -> {
-            var draining = new Draining(session, target, Progress.NONE);
+            var draining = new Draining(session, "undrain", target, Progress.NONE);
             var checks = new DrainChecks(session, draining.target);
             return checks.checkKnown().thenCompose(meanwhile -> {
                 Roster roster = session.rosters().roster();
@@ -164,7 +168,7 @@ public final class Draining {
     }
 
     private CompletableFuture<Void> setDrained(List<String> marks, boolean drained, Meanwhile meanwhile) {
-        return session.amendChoices(roster -> {
+        return session.amendChoices(conditions, roster -> {
             List<String> others = marks.stream()
                     .filter(mark -> roster.drained().contains(mark) != drained)
                     .toList();
@@ -181,7 +185,10 @@ public final class Draining {
 
     private CompletableFuture<Void> evict(String box, Meanwhile meanwhile, Duration limit) {
         Member member = session.rosters().roster().named(box);
-        if (member == null) {
+        // A repeat spares an incarnation that has joined since the request was made.
+        if (member == null
+                || conditions.wasMadeBefore(
+                        member.asOwner().admitted(), session.rosters().roster())) {
             return mark(meanwhile);
         }
         meanwhile.checkNone(

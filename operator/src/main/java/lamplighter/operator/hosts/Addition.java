@@ -1,18 +1,24 @@
 package lamplighter.operator.hosts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.packed.HashIndex;
 import lamplighter.protocol.state.app.AppId;
@@ -45,6 +51,7 @@ final class Addition {
     private final Context context;
     private final List<Assignment> assignments;
     private final Permits permits;
+    private final CatalogConditions conditions;
     private final FirstRead firstRead;
 
     private final Progress progress;
@@ -52,7 +59,14 @@ final class Addition {
     /** As it was first read. An assignment that was true then is left alone, whatever has become of it since. */
     private @Nullable Catalog first;
 
-    Addition(Context context, List<Assignment> assignments, Permits permits, FirstRead firstRead, Progress progress) {
+    Addition(
+            Context context,
+            List<Assignment> assignments,
+            Permits permits,
+            CatalogConditions conditions,
+            FirstRead firstRead,
+            Progress progress) {
+        this.conditions = conditions;
         this.progress = progress;
         this.context = context;
         this.assignments = assignments;
@@ -60,13 +74,41 @@ final class Addition {
         this.firstRead = firstRead;
     }
 
+    static CatalogConditions checking(Conditions conditions, List<Assignment> asked, Permits permits) {
+        return new CatalogConditions(
+                conditions, "hosts add", permits, conditions.requestId() == null ? "" : digestOf(asked));
+    }
+
+    private static String digestOf(List<Assignment> assignments) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        assignments.forEach(one -> hasher.putString(
+                one.hostname() + " " + Objects.toString(one.app(), "") + " " + Objects.toString(one.id(), "") + "\n",
+                UTF_8));
+        return hasher.hash().toString();
+    }
+
     Stream<String> names() {
-        return assignments.stream()
-                .flatMap(
-                        one -> Stream.concat(CatalogDraft.withWildcard(one.hostname()), Stream.of(one.appOrDefault())));
+        return conditions.namesWith(assignments.stream()
+                .flatMap(one ->
+                        Stream.concat(CatalogDraft.withWildcard(one.hostname()), Stream.of(one.appOrDefault()))));
     }
 
     Decision decide(CatalogDraft draft, KnownIds ids) {
+        List<String> hostnames = Lists.transform(assignments, Assignment::hostname);
+        Optional<String> earlier = conditions.earlierResult(draft);
+        if (earlier.isPresent()) {
+            return new Decision(
+                    Settlement.workOf(draft, hostnames, List.of()), HostChanges.Added.parse(earlier.get()), true);
+        }
+        conditions.checkHostnames(draft, hostnames);
+        Decision decision = add(draft, ids);
+        if (decision.isMade()) {
+            conditions.record(draft, decision.result().stored());
+        }
+        return decision;
+    }
+
+    private Decision add(CatalogDraft draft, KnownIds ids) {
         draft.need(assignments.stream()
                 .filter(assignment -> assignment.id() != null)
                 .map(assignment -> HostRow.granted(draft.storedRows(assignment.hostname())))

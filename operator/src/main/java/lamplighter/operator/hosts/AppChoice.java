@@ -12,6 +12,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.roster.Member;
 import org.jspecify.annotations.Nullable;
 
 /** Says whether an assignment may have the app that it names. A name is only a label, and may have been another customer's (rule 16). */
@@ -25,6 +26,7 @@ final class AppChoice {
     private final Function<String, List<Row>> atFirst;
     private final List<Assignment> assignments;
     private final Ids given;
+    private final boolean needsDefinitions;
     private final Map<String, Boolean> passedOn = new HashMap<>();
 
     /** For each id that is given to a new app, the first such assignment. */
@@ -54,6 +56,9 @@ final class AppChoice {
         this.firstRead = firstRead;
         this.atFirst = atFirst;
         this.assignments = assignments;
+        List<Member> boxes = draft.roster().members();
+        needsDefinitions = !boxes.isEmpty()
+                && boxes.stream().noneMatch(box -> box.profile().hasDefaultApp());
         given = new Ids(
                 assignments, new HashIndex<>(index -> assignments.get(index).appOrDefault()));
         newApps = new HashIndex<>(
@@ -117,7 +122,23 @@ final class AppChoice {
         } else if (app != null) {
             return app.id().equals(id) ? null : objectionToJoining(assignment, app);
         }
-        return id == null ? null : objectionToId(name, id);
+        if (permits.newApps() == Permits.NewApps.NEVER) {
+            return "there is no app %s with id %s".formatted(name, id);
+        }
+        return id == null ? objectionToMaking(assignment) : objectionToId(name, id);
+    }
+
+    private @Nullable String objectionToMaking(Assignment assignment) {
+        if (assignment.app() == null || permits.newApps() == Permits.NewApps.ALWAYS) {
+            return null;
+        }
+        String refusal = "there is no app %s, and %s. Check its name, create it first, or use --create-app";
+        if (draft.granted(assignment.hostname()) != null) {
+            return refusal.formatted(assignment.app(), "an empty one would take " + assignment.hostname() + " down");
+        }
+        return permits.newApps() == Permits.NewApps.IF_THEY_CAN_RUN && needsDefinitions
+                ? refusal.formatted(assignment.app(), "no box runs an app that has no definition")
+                : null;
     }
 
     private @Nullable String objectionToJoining(Assignment assignment, AppRow app) {
@@ -134,6 +155,9 @@ final class AppChoice {
         if (permits.adopt()
                 || (assignment.id() == null && serving != null && serving.app().equals(app.name()))) {
             return null; // In the second case, the app has the hostname's requests already, by its wildcard.
+        }
+        if (permits.newApps() == Permits.NewApps.NEVER) {
+            return "app %s has the id %s, and not %s".formatted(app.name(), app.id(), assignment.id());
         }
         return ("app %s exists with id %s, and the row of %s has %s, so it may mean another customer's app. Give the row"
                         + " that app_id or another app, delete the app, or use --adopt to give the hostname its state")

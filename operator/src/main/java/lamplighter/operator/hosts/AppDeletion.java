@@ -2,7 +2,11 @@ package lamplighter.operator.hosts;
 
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
+import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import org.jspecify.annotations.Nullable;
@@ -16,18 +20,42 @@ final class AppDeletion {
     record Decision(Removal.Decision last, List<Removal> parts) {}
 
     private final String name;
+    private final CatalogConditions conditions;
     private final FirstRead firstRead;
 
     private boolean wasKnown;
     private @Nullable AppRow target;
 
-    AppDeletion(String name, FirstRead firstRead) {
+    AppDeletion(String name, Conditions conditions, FirstRead firstRead) {
+        this.conditions = new CatalogConditions(conditions, HostChanges.DELETION, name);
         this.name = name;
         this.firstRead = firstRead;
     }
 
+    Stream<String> names() {
+        return conditions.namesWith(CatalogDraft.withWildcard(name));
+    }
+
     /** Nothing is changed yet if there are parts. */
     Decision decide(CatalogDraft draft) {
+        Optional<String> earlier = conditions.earlierResult(draft);
+        if (earlier.isPresent()) {
+            List<AppRef> unfinished = Stream.ofNullable(draft.app(name))
+                    .filter(AppRow::isDeleting)
+                    .map(AppRow::ref)
+                    .toList();
+            Settlement.Work work = Settlement.workOf(draft, List.of(), unfinished);
+            return new Decision(new Removal.Decision(work, Integer.parseInt(earlier.get())), List.of());
+        }
+        conditions.checkApp(draft, name);
+        Decision decision = conditions.removing(draft, () -> begin(draft));
+        if (decision.parts().isEmpty()) {
+            conditions.record(draft, decision.last().taken());
+        }
+        return decision;
+    }
+
+    private Decision begin(CatalogDraft draft) {
         if (firstRead.note(draft)) {
             wasKnown = draft.storedRows(name).stream().anyMatch(AppRow.class::isInstance);
             target = draft.stored().app(name);
@@ -59,7 +87,7 @@ final class AppDeletion {
                 .toList();
         return Lists.partition(held, MOST_HELD).stream()
                 .skip(1)
-                .map(part -> new Removal(part, firstRead))
+                .map(part -> new Removal(part, Conditions.NONE, firstRead))
                 .toList();
     }
 

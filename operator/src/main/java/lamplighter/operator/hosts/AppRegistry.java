@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
@@ -29,6 +32,8 @@ public final class AppRegistry {
     private final BooleanSupplier awaited;
     private final String name;
     private @Nullable AppRow atFirst;
+    private @Nullable AppId requested;
+    private CatalogConditions creation = new CatalogConditions(Conditions.NONE);
 
     AppRegistry(HostChanges changes, CatalogWriter writer, FirstRead firstRead, BooleanSupplier awaited, String name) {
         this.changes = changes;
@@ -63,19 +68,39 @@ public final class AppRegistry {
      *
      * @param defined whether it is to take no hostname until {@link #markDefined}
      * @param constraint is asked before anything is changed, and may refuse
+     * @param keys with no secret's value, to tell a repeat by
      */
-    public CompletableFuture<Read> create(AppId id, boolean defined, Function<Roster, Constraint> constraint) {
-        return writer.edit(Stream.of(name), Progress.NONE, draft -> {
+    public CompletableFuture<Read> create(
+            AppId id, boolean defined, Function<Roster, Constraint> constraint, Map<String, String> keys) {
+        creation = new CatalogConditions(changes.conditions(), "apps create", name, new TreeMap<>(keys));
+        return writer.edit(creation.namesWith(Stream.of(name)), Progress.NONE, draft -> {
+                    requested = creation.earlierResult(draft).map(AppId::new).orElse(null);
+                    if (requested != null) {
+                        AppRow made = draft.app(new AppRef(requested, name));
+                        if (made == null || made.isDeleting()) {
+                            throw OperatorException.conflict(
+                                    "this request has made app %s, which has been deleted since".formatted(name));
+                        }
+                        return new Read(made, draft.stored().head().version(), writer.roster());
+                    }
+                    creation.checkApp(draft, name);
                     refuseIfMadeAndDeleted(draft);
                     if (draft.app(name) == null) {
                         draft.createApp(name, id, constraint.apply(writer.roster()));
                         draft.put(requireNonNull(draft.app(name)).withDefined(defined));
+                        creation.record(draft, id);
+                        requested = changes.conditions().requestId() == null ? null : id;
                     }
                     return new Read(draft.app(name), draft.stored().head().version(), writer.roster());
                 })
                 .thenCompose(read -> requireNonNull(read.app()).isDeleting()
-                        ? changes.settle(List.of(read.app())).thenCompose(_ -> create(id, defined, constraint))
+                        ? changes.settle(List.of(read.app())).thenCompose(_ -> create(id, defined, constraint, keys))
                         : completedFuture(read));
+    }
+
+    /** The app that {@link #create} found to be made under the caller's request id, by this command or by a repeat of it. */
+    public @Nullable AppId requested() {
+        return requested;
     }
 
     /** Such an app may have been this command's, or its repeat's. To make another would bring a deleted customer back. */
@@ -114,6 +139,7 @@ public final class AppRegistry {
                     AppRow app = draft.app(ref);
                     if (app != null && app.isBeingCreated()) {
                         var _ = AppSteps.beginDeletion(draft, app);
+                        creation.forget(draft);
                     }
                     return true;
                 })

@@ -3,6 +3,7 @@ package lamplighter.operator.hosts;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Orders;
 import lamplighter.operator.Progress;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.kernel.calls.Fanout;
@@ -37,14 +39,30 @@ import lamplighter.protocol.state.roster.SlotClass;
  * Futures fail with an {@link OperatorException}.
  */
 public final class HostChanges {
+    /** With the app's name, the command by which a deletion's request id is stored. */
+    public static final String DELETION = "apps delete";
+
     private final Context context;
     private final CatalogWriter writer;
     private final Orders orders;
     private final BooleanSupplier awaited;
     private final Supplier<LocalTick> givenAt;
+    private final Conditions conditions;
 
     /** @param moved taken from another app */
-    public record Added(int added, int moved, int unchanged) {}
+    public record Added(int added, int moved, int unchanged) {
+        static Added parse(String stored) {
+            int[] counts = Splitter.on(',')
+                    .splitToStream(stored)
+                    .mapToInt(Integer::parseInt)
+                    .toArray();
+            return new Added(counts[0], counts[1], counts[2]);
+        }
+
+        String stored() {
+            return added + "," + moved + "," + unchanged;
+        }
+    }
 
     public HostChanges(Context context) {
         this(context, UnaryOperator.identity());
@@ -60,12 +78,19 @@ public final class HostChanges {
                 new CatalogWriter(context, CatalogReader.Known.NONE, renewer),
                 new Orders(context),
                 () -> true,
-                context::now);
+                context::now,
+                context.sender().conditions());
     }
 
     /** @param pages such as those of an edge's follower */
     public HostChanges(Context context, Orders orders, CatalogReader.Known pages) {
-        this(context, new CatalogWriter(context, pages, UnaryOperator.identity()), orders, () -> true, context::now);
+        this(
+                context,
+                new CatalogWriter(context, pages, UnaryOperator.identity()),
+                orders,
+                () -> true,
+                context::now,
+                context.sender().conditions());
     }
 
     private HostChanges(
@@ -73,7 +98,9 @@ public final class HostChanges {
             CatalogWriter writer,
             Orders orders,
             BooleanSupplier awaited,
-            Supplier<LocalTick> givenAt) {
+            Supplier<LocalTick> givenAt,
+            Conditions conditions) {
+        this.conditions = conditions;
         this.context = context;
         this.writer = writer;
         this.orders = orders;
@@ -86,12 +113,17 @@ public final class HostChanges {
      * it elsewhere, and gone on to other changes.
      */
     public HostChanges whileAwaited(BooleanSupplier stillAwaited) {
-        return new HostChanges(context, writer, orders, stillAwaited, givenAt);
+        return new HostChanges(context, writer, orders, stillAwaited, givenAt, conditions);
     }
 
     /** For a command that was given before it is called here. It leaves alone what has changed hands since. */
     public HostChanges givenAt(LocalTick moment) {
-        return new HostChanges(context, writer, orders, awaited, () -> moment);
+        return new HostChanges(context, writer, orders, awaited, () -> moment, conditions);
+    }
+
+    /** For one command that adds or removes hostnames, or creates or deletes an app. The other changes are steps, and check none. */
+    public HostChanges under(Conditions given) {
+        return new HostChanges(context, writer, orders, awaited, givenAt, given);
     }
 
     private FirstRead firstRead() {
@@ -109,13 +141,28 @@ public final class HostChanges {
      * app that it has.
      */
     public CompletableFuture<Added> add(List<Assignment> assignments, Permits permits, Progress progress) {
-        return add(new Addition(context, assignments, permits, firstRead(), progress), progress);
+        return addPart(assignments, assignments, permits, progress);
+    }
+
+    /** For an import that leaves out what was refused. A repeat is told by the whole, since other lines may be refused by then. */
+    public CompletableFuture<Added> addPart(
+            List<Assignment> whole, List<Assignment> part, Permits permits, Progress progress) {
+        return add(
+                new Addition(
+                        context, part, permits, Addition.checking(conditions, whole, permits), firstRead(), progress),
+                progress);
     }
 
     /** What {@link #add} would do, with no write. */
     public CompletableFuture<Added> preview(List<Assignment> assignments, Permits permits) {
         CatalogWriter rehearsal = writer.rehearsing();
-        var addition = new Addition(context, assignments, permits, firstRead(), Progress.NONE);
+        var addition = new Addition(
+                context,
+                assignments,
+                permits,
+                Addition.checking(conditions, assignments, permits),
+                firstRead(),
+                Progress.NONE);
         return rehearsal.edit(
                 addition.names(),
                 Progress.NONE,
@@ -127,7 +174,7 @@ public final class HostChanges {
      * them can reach those apps. A name that the catalog does not know is most likely misspelt, and refuses them all.
      */
     public CompletableFuture<Integer> remove(List<String> hostnames, Progress progress) {
-        return remove(new Removal(hostnames, firstRead()), progress);
+        return remove(new Removal(hostnames, conditions, firstRead()), progress);
     }
 
     private CompletableFuture<Integer> remove(Removal removal, Progress progress) {
@@ -137,23 +184,21 @@ public final class HostChanges {
 
     /** Stops the app, and removes its hostnames and its state. Completes with how many hostnames it had. */
     public CompletableFuture<Integer> deleteApp(String name) {
-        return delete(name, new AppDeletion(name, firstRead()), 0);
+        return delete(name, new AppDeletion(name, conditions, firstRead()), 0);
     }
 
     private CompletableFuture<Integer> delete(String name, AppDeletion deletion, int removed) {
-        return writer.edit(CatalogDraft.withWildcard(name), Progress.NONE, deletion::decide)
-                .thenCompose(decision -> {
-                    if (decision.parts().isEmpty()) {
-                        return finish(decision.last().work(), Progress.NONE)
-                                .thenApply(_ -> removed + decision.last().taken());
-                    }
-                    CompletableFuture<Integer> total = completedFuture(removed);
-                    for (Removal part : decision.parts()) {
-                        total = total.thenCompose(
-                                soFar -> remove(part, Progress.NONE).thenApply(more -> soFar + more));
-                    }
-                    return total.thenCompose(soFar -> delete(name, deletion, soFar));
-                });
+        return writer.edit(deletion.names(), Progress.NONE, deletion::decide).thenCompose(decision -> {
+            if (decision.parts().isEmpty()) {
+                return finish(decision.last().work(), Progress.NONE)
+                        .thenApply(_ -> removed + decision.last().taken());
+            }
+            CompletableFuture<Integer> total = completedFuture(removed);
+            for (Removal part : decision.parts()) {
+                total = total.thenCompose(soFar -> remove(part, Progress.NONE).thenApply(more -> soFar + more));
+            }
+            return total.thenCompose(soFar -> delete(name, deletion, soFar));
+        });
     }
 
     /**
@@ -304,6 +349,31 @@ public final class HostChanges {
     /** For one command. */
     public AppRegistry registryOf(String app) {
         return new AppRegistry(this, writer, firstRead(), awaited, app);
+    }
+
+    /** What the command answered, if it has been made under the caller's request id. */
+    public CompletableFuture<Optional<String>> earlierResult(Object... command) {
+        var checks = new CatalogConditions(conditions, command);
+        return conditions.requestId() == null
+                ? completedFuture(Optional.empty())
+                : writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, checks::earlierResult);
+    }
+
+    /** Stores the request id of a command that no write of the catalog decides. */
+    public CompletableFuture<?> recordResult(String result, Object... command) {
+        var checks = new CatalogConditions(conditions, command);
+        return conditions.requestId() == null
+                ? Futures.done()
+                : writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, draft -> {
+                    if (checks.earlierResult(draft).isEmpty()) {
+                        checks.record(draft, result);
+                    }
+                    return true;
+                });
+    }
+
+    public Conditions conditions() {
+        return conditions;
     }
 
     public Orders orders() {

@@ -4,8 +4,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 
@@ -15,18 +17,35 @@ final class Removal {
     record Decision(Settlement.Work work, int taken) {}
 
     private final Set<String> hostnames;
+    private final CatalogConditions conditions;
     private final FirstRead firstRead;
 
-    Removal(List<String> hostnames, FirstRead firstRead) {
+    Removal(List<String> hostnames, Conditions conditions, FirstRead firstRead) {
+        this.conditions = new CatalogConditions(conditions, "hosts remove", new TreeSet<>(hostnames));
         this.hostnames = new LinkedHashSet<>(hostnames);
         this.firstRead = firstRead;
     }
 
     Stream<String> names() {
+        return conditions.namesWith(withWildcards());
+    }
+
+    private Stream<String> withWildcards() {
         return hostnames.stream().flatMap(CatalogDraft::withWildcard);
     }
 
     Decision decide(CatalogDraft draft) {
+        int taken = conditions.earlierResult(draft).map(Integer::parseInt).orElseGet(() -> {
+            conditions.checkHostnames(draft, hostnames);
+            int revoked = conditions.removing(draft, () -> revoke(draft));
+            conditions.record(draft, revoked);
+            return revoked;
+        });
+        // A name that falls to a wildcard is served only once that has settled too.
+        return new Decision(Settlement.workOf(draft, withWildcards().distinct().toList(), List.of()), taken);
+    }
+
+    private int revoke(CatalogDraft draft) {
         firstRead.note(draft);
         refuseUnknown(draft);
         List<HostRow> due = hostnames.stream()
@@ -43,8 +62,7 @@ final class Removal {
                 draft.roster(),
                 due.stream().filter(granted -> fallsToAnother(draft, granted)).toList());
         due.forEach(granted -> Grants.revoke(draft, granted));
-        // A name that falls to a wildcard is served only once that has settled too.
-        return new Decision(Settlement.workOf(draft, names().distinct().toList(), List.of()), due.size());
+        return due.size();
     }
 
     private boolean fallsToAnother(CatalogDraft draft, HostRow granted) {

@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.LostSlots;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
@@ -125,6 +126,8 @@ public final class LostApps {
                                 context.sender(),
                                 session.rosters().roster().floor(),
                                 session.rosters().storeClock());
+                        apps.forEach(app ->
+                                ConditionCheck.requireSameApp(context.sender().conditions(), app.name(), app));
                         return apps;
                     })
                     .thenCompose(apps -> session.each(

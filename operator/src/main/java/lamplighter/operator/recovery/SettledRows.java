@@ -11,6 +11,7 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
+import lamplighter.protocol.state.catalog.RequestRow;
 import lamplighter.protocol.state.catalog.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class SettledRows {
     private final Map<AppId, AppRow> byId = new HashMap<>();
     private final Map<AppId, AppRow> gone = new LinkedHashMap<>();
     private final List<HostRow> hosts = new ArrayList<>();
+    private final List<RequestRow> requests = new ArrayList<>();
 
     /** The rows must all be of one catalog. Some may be missing. */
     public void add(Row row) {
@@ -32,6 +34,7 @@ public final class SettledRows {
             case AppRow app -> put(app);
             case HostRow host when host.isGranted() -> hosts.add(host);
             case HostRow _ -> {}
+            case RequestRow made -> requests.add(made);
         }
     }
 
@@ -92,6 +95,7 @@ public final class SettledRows {
                 .filter(app -> gone(app.id()) != null)
                 .forEach(app ->
                         rows.add(new AppRow(app.name(), app.id(), app.slot(), 0, AppRow.Status.GONE, null, version)));
+        requests.forEach(made -> rows.add(new RequestRow(made.request(), made.result(), version)));
         return List.copyOf(rows);
     }
 

@@ -109,7 +109,7 @@ class SlotClassesTest {
             Constraint wanted = rival % 2 == 0 ? Constraint.NONE : pools("p" + rival);
             all.add(new HostChanges(context)
                     .registryOf("app" + rival)
-                    .create(AppId.random(context), false, _ -> wanted));
+                    .create(AppId.random(context), false, _ -> wanted, Map.of()));
         }
         all.forEach(cluster.world::await);
 
@@ -222,7 +222,7 @@ class SlotClassesTest {
     private void create(HostChanges changes, int first, int count, IntFunction<Constraint> constraint) {
         IntStream.range(first, first + count)
                 .mapToObj(n -> changes.registryOf("app" + n)
-                        .create(AppId.random(cluster.context), false, _ -> constraint.apply(n)))
+                        .create(AppId.random(cluster.context), false, _ -> constraint.apply(n), Map.of()))
                 .toList()
                 .forEach(cluster.world::await);
     }

@@ -40,6 +40,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.RequestRow;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.ClusterBucket;
@@ -149,6 +150,7 @@ final class OldBucket {
                 .rows()
                 .toList()) {
             switch (row) {
+                case RequestRow _ -> throw new IllegalArgumentException("no old format has requests");
                 case HostRow host -> contents.hostnames().put(host.name(), host.isLive() ? host.app() : "unsettled");
                 case AppRow app -> {
                     contents.ids().put(app.name(), app.id());

@@ -26,6 +26,7 @@ import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.KeyId;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.EdgeDirectory;
@@ -206,7 +207,7 @@ public final class Box {
             throw new IllegalStateException(
                     "the roster that this process has read does not have incarnation " + saved.incarnation());
         }
-        if (!saved.profile().labels().equals(profile.labels())) {
+        if (!keyLabels(saved.profile()).equals(keyLabels(profile))) {
             throw new IllegalStateException(
                     "the keys for secrets have changed, which the fleet learns only from a restart");
         }
@@ -513,5 +514,9 @@ public final class Box {
         public void expectNewHeirs() {
             polling.expectNews();
         }
+    }
+
+    private static List<String> keyLabels(Profile profile) {
+        return profile.labels().keySet().stream().filter(KeyId::isLabel).toList();
     }
 }

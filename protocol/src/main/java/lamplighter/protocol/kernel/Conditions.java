@@ -29,6 +29,11 @@ public record Conditions(List<String> tags, @Nullable String requestId) {
         }
     }
 
+    /** A header has a tag in quotes. */
+    public static String unquoted(String text) {
+        return text.matches("\".*\"") ? text.substring(1, text.length() - 1) : text;
+    }
+
     public static String checkTag(String tag) {
         if (!TAG.matcher(tag).matches()) {
             throw new IllegalArgumentException(Names.quote(tag) + " is no tag: give the 'etag' that a read returned");

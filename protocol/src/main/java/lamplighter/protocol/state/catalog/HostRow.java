@@ -2,6 +2,7 @@ package lamplighter.protocol.state.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.protocol.kernel.Conditions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,11 @@ public record HostRow(String name, String app, int slot, Status status, long gra
 
     public boolean isGranted() {
         return status == Status.LIVE || status == Status.ARRIVING;
+    }
+
+    /** For preconditions. It changes whenever the hostname is given to an app. */
+    public String tag(AppRow itsApp) {
+        return Conditions.tag(itsApp.id().text(), grant);
     }
 
     public boolean isLive() {

@@ -7,12 +7,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fact of the catalog, about a hostname or an app. A row's key includes all that decides its positions. So a row
+ * One fact of the catalog, about a hostname, an app or a request. A row's key includes all that decides its positions. So a row
  * never changes position: it is gone from the old key, and appears under a new one.
  *
  * <p>A row that is gone stays for a while, only so that a repeated or stalled command can tell what happened.
  */
-public sealed interface Row permits HostRow, AppRow {
+public sealed interface Row permits HostRow, AppRow, RequestRow {
     /** Two rows compare equal when they have the same key. */
     Comparator<Row> BY_KEY =
             Comparator.comparing(Row::name).thenComparing(Row::appInKey).thenComparingInt(Row::slot);

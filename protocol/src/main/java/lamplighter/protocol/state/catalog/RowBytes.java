@@ -26,6 +26,9 @@ final class RowBytes {
             HostRow.Status.GONE);
     private static final int STATUS = 0xf;
 
+    /** In place of a status. */
+    private static final int REQUEST = 0xf;
+
     private static final int APP_IS_DEFINED = 0x10;
     private static final int APP_HAS_OFFSET = 0x20;
     private static final int APP_HAS_MOVED = 0x40;
@@ -45,6 +48,7 @@ final class RowBytes {
         for (int i = 0; i < rows.size(); i++) {
             switch (rows.get(i)) {
                 case AppRow app -> pack(app, out);
+                case RequestRow made -> pack(made, out);
                 case HostRow host ->
                     pack(
                             host,
@@ -62,6 +66,10 @@ final class RowBytes {
         var in = new Unpacker(bytes);
         while (in.hasMore()) {
             int flags = in.smallNumber();
+            if (flags == REQUEST) {
+                rows.add(RequestRow.of(name, in.name(), in.name(), in.number()));
+                continue;
+            }
             Enum<?> status = STATUSES.get(flags & STATUS);
             rows.add(
                     status instanceof AppRow.Status ofApp
@@ -69,6 +77,13 @@ final class RowBytes {
                             : host(name, (HostRow.Status) status, flags, in, rows));
         }
         return rows;
+    }
+
+    private static void pack(RequestRow made, Packer out) {
+        out.number(REQUEST);
+        out.name(made.request().command());
+        out.name(made.result());
+        out.number(made.version());
     }
 
     private static void pack(AppRow app, Packer out) {

@@ -11,6 +11,7 @@ import lamplighter.protocol.state.app.AppId;
  * <pre>
  * a hostname's:  STATUS app slot version [grant]
  * an app's:      status id slot offset version [other-slot began version time] [+]
+ * a request's:   !r command version result
  * </pre>
  *
  * An app of {@code =} has the hostname's name, and a grant is left out if it is the version. A plus
@@ -22,6 +23,7 @@ final class RowText {
 
     private static final String SAME_NAME = "=";
     private static final String DEFINED = "+";
+    private static final String REQUEST = GONE + "r";
 
     private RowText() {}
 
@@ -33,6 +35,8 @@ final class RowText {
                         + (host.app().equals(host.name()) ? SAME_NAME : host.app())
                         + (" " + host.slot() + " " + host.version())
                         + (host.grant() == host.version() ? "" : " " + host.grant());
+            case RequestRow made ->
+                REQUEST + " " + made.request().command() + " " + made.version() + " " + made.result();
             case AppRow app -> {
                 AppRow.Move move = app.move();
                 yield codeOf(app.status())
@@ -56,6 +60,9 @@ final class RowText {
     }
 
     private static Row parse(String name, String[] fields) {
+        if (fields[0].equals(REQUEST)) {
+            return RequestRow.of(name, fields[1], fields[3], Long.parseLong(fields[2]));
+        }
         for (HostRow.Status status : HostRow.Status.values()) {
             if (codeOf(status).equals(fields[0])) {
                 return new HostRow(

@@ -3,6 +3,7 @@ package lamplighter.protocol.state.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -29,6 +30,9 @@ public record Profile(
         SortedMap<String, String> labels,
 
         Resources capacity) {
+    /** The label, and its value, of a box that runs only apps whose definitions name an image. */
+    public static final Map.Entry<String, String> NO_DEFAULT_APP = Map.entry("default-app", "none");
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
     public Profile {
@@ -46,6 +50,10 @@ public record Profile(
 
     public Profile on(String release) {
         return new Profile(box, pool, address, key, weight, release, labels, capacity);
+    }
+
+    public boolean hasDefaultApp() {
+        return !labels.entrySet().contains(NO_DEFAULT_APP);
     }
 
     public boolean meets(Constraint constraint) {

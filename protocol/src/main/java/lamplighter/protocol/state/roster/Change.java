@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param rideNotice a longer ride that is about to be set, in milliseconds
  * @param classes slots, and their class from now on
  * @param proposedMove see {@link Roster#proposedMove}
+ * @param request see {@link ChoiceLog}
  * @param format the cluster's from now on
  */
 public record Change(
@@ -47,10 +50,12 @@ public record Change(
         @Nullable Long rideNotice,
         @Nullable List<SlotClasses.Group> classes,
         @Nullable String proposedMove,
+        @Format4 @Nullable RequestId request,
         @Format.Stated int format) {
 
     public static final Change NONE = new Change(
-            null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, 0);
+            null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null, null,
+            0);
 
     public Change {
         format = Format.known(format);
@@ -110,6 +115,10 @@ public record Change(
 
     public Change starting(ColdStart cold) {
         return with(next -> next.start = cold);
+    }
+
+    public Change requestedBy(RequestId id) {
+        return with(next -> next.request = id);
     }
 
     public Change inFormat(int raised) {
@@ -194,6 +203,7 @@ public record Change(
         private @Nullable Long rideNotice = rideNotice();
         private @Nullable List<SlotClasses.Group> classes = classes();
         private @Nullable String proposedMove = proposedMove();
+        private @Nullable RequestId request = request();
         private int format = format();
 
         Change build() {
@@ -215,6 +225,7 @@ public record Change(
                     rideNotice,
                     classes,
                     proposedMove,
+                    request,
                     format);
         }
     }

@@ -9,7 +9,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Checksum;
+import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Profile;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param classes which apps each slot is for
  * @param proposedMove the last move to another bucket that nodes were asked to check
  * @param sequences for each slot, the highest of the {@link Sequences} of members that have left. Null while there are none.
+ * @param choices null until an operator has made one in format 4
  * @param format the cluster's. Every member knows it, and it never falls (rule 22).
  */
 public record Roster(
@@ -65,6 +68,7 @@ public record Roster(
         SlotClasses classes,
         @Nullable String proposedMove,
         @Nullable SlotTable sequences,
+        @Format4 @Nullable ChoiceLog choices,
         @Format.Stated int format)
         implements Checksum.Carried {
 
@@ -104,7 +108,15 @@ public record Roster(
                 SlotClasses.NONE,
                 null,
                 null,
+                null,
                 Format.OLDEST);
+    }
+
+    /** For preconditions on drains and settings. Format 3 does not count their changes, and has none. */
+    public @Nullable String choicesTag() {
+        return format < Format.NEWEST
+                ? null
+                : Conditions.tag(Long.toHexString(floor), choices == null ? 0 : choices.epoch());
     }
 
     public Timings timings() {

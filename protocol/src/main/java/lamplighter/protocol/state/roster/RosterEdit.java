@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class RosterEdit {
     private Settings settings;
     private @Nullable String halt;
     private int admissions;
+    private @Nullable ChoiceLog choices;
     private int format;
     private Roster.@Nullable Riders riders;
     private @Nullable HeirChanges heirChanges;
@@ -41,6 +43,7 @@ final class RosterEdit {
         epoch = start.epoch();
         settings = start.settings();
         halt = start.halt();
+        choices = start.choices();
         format = start.format();
         admissions = start.admissions();
         riders = start.riders();
@@ -70,6 +73,7 @@ final class RosterEdit {
             start = Roster.empty(change.floor(), settings);
             epoch = start.epoch();
             halt = null;
+            choices = null;
             format = change.format();
             admissions = 0;
             riders = null;
@@ -82,6 +86,10 @@ final class RosterEdit {
         }
         epoch++;
         format = Math.max(format, change.format());
+        boolean chooses = change.drained() != null || change.settings() != null || change.request() != null;
+        if (chooses && change.floor() == null && format >= Format.NEWEST) {
+            choices = Objects.requireNonNullElse(choices, ChoiceLog.NONE).with(epoch, change.request());
+        }
         coldStart = change.start() == null ? coldStart : change.start();
         proposedMove = change.proposedMove() == null ? proposedMove : change.proposedMove();
         applyToMembers(change);
@@ -147,6 +155,7 @@ final class RosterEdit {
                 classed.isEmpty() ? start.classes() : start.classes().with(classed),
                 proposedMove,
                 reached.size() == 0 ? null : reached,
+                choices,
                 format);
     }
 

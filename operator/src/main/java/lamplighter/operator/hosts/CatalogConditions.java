@@ -1,0 +1,103 @@
+package lamplighter.operator.hosts;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import lamplighter.operator.ConditionCheck;
+import lamplighter.operator.FormatCheck;
+import lamplighter.operator.OperatorException;
+import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.state.catalog.HostRow;
+import lamplighter.protocol.state.catalog.RequestRow;
+import lamplighter.protocol.state.catalog.Row;
+
+/**
+ * One command's {@link Conditions}, checked in the edit that decides it. Its {@link RequestRow} is part of the same commit, so a repeat
+ * finds either the row and the change, or neither. A refused change stores nothing, and may be given again under the same id.
+ */
+final class CatalogConditions {
+    /** The result of a removal that found nothing. The API counts that as done, so its repeat must not remove what has come since. */
+    private static final String NOTHING_THERE = "-";
+
+    /** In place of the result of a change that was taken back, and counts as refused. */
+    private static final String TAKEN_BACK = "x";
+
+    private final Conditions conditions;
+    private final Optional<RequestId> request;
+
+    /** @param command see {@link Conditions#request} */
+    CatalogConditions(Conditions conditions, Object... command) {
+        this.conditions = conditions;
+        request = conditions.request(command);
+    }
+
+    /** The names that the edit looks at, given its own. */
+    Stream<String> namesWith(Stream<String> others) {
+        return Stream.concat(request.map(RequestRow::nameOf).stream(), others);
+    }
+
+    /** What this request answered, if it has been made. Ask before anything else. */
+    Optional<String> earlierResult(CatalogDraft draft) {
+        if (request.isEmpty()) {
+            return Optional.empty();
+        }
+        FormatCheck.requireNewest(draft.roster(), "a request id");
+        for (Row row : draft.rows(RequestRow.nameOf(request.get()))) {
+            if (row instanceof RequestRow made
+                    && !made.result().equals(TAKEN_BACK)
+                    && ConditionCheck.isRepeat(request.get(), List.of(made.request()))) {
+                if (made.result().equals(NOTHING_THERE)) {
+                    throw OperatorException.notFound("there was nothing to remove when this request was first made");
+                }
+                return Optional.of(made.result());
+            }
+        }
+        return Optional.empty();
+    }
+
+    void record(CatalogDraft draft, Object result) {
+        request.ifPresent(made -> draft.put(new RequestRow(made, result.toString(), draft.version())));
+    }
+
+    void forget(CatalogDraft draft) {
+        record(draft, TAKEN_BACK);
+    }
+
+    /** Runs a decision that may find nothing to remove. */
+    <T> T removing(CatalogDraft draft, Supplier<T> decision) {
+        try {
+            return decision.get();
+        } catch (OperatorException refusal) {
+            if (refusal.kind() == OperatorException.Kind.NOT_FOUND) {
+                record(draft, NOTHING_THERE);
+            }
+            throw refusal;
+        }
+    }
+
+    /** Each must have one of the caller's tags. */
+    void checkHostnames(CatalogDraft draft, Collection<String> hostnames) {
+        if (conditions.tags().isEmpty()) {
+            return;
+        }
+        draft.need(
+                hostnames.stream().map(draft::granted).filter(Objects::nonNull).map(HostRow::app));
+        for (String hostname : hostnames) {
+            HostRow host = draft.granted(hostname);
+            ConditionCheck.require(
+                    conditions,
+                    "hostname " + hostname,
+                    host == null ? null : host.tag(requireNonNull(draft.app(host.app()))));
+        }
+    }
+
+    void checkApp(CatalogDraft draft, String name) {
+        ConditionCheck.requireSameApp(conditions, name, draft.app(name));
+    }
+}
