@@ -39,6 +39,7 @@ import lamplighter.runner.meter.LinuxMachine;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.Members;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunListener;
 import lamplighter.runner.run.RunSpec;
@@ -115,6 +116,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         return keys.openAlike(app, one, other);
     }
 
+    @Override
+    public boolean canShutOff() {
+        return settings.kind().canShutOff();
+    }
+
     public Machine machine() {
         return machine;
     }
@@ -178,7 +184,9 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
                         "LAMPLIGHTER_GENERATION", Long.toString(tenure.firstGeneration()),
                         "LAMPLIGHTER_STATE_URL", stateApi.url(),
                         "LAMPLIGHTER_STATE_TOKEN", token));
-        guard.start(next, follow(new Launched(next.id(), tenure.app().id(), port, token, Set.of()), tenure, listener));
+        guard.start(
+                tenure.isRehearsal() ? next.withReach(Reach.SHUT) : next,
+                follow(new Launched(next.id(), tenure.app().id(), port, token, Set.of()), tenure, listener));
         return OptionalInt.of(next.id());
     }
 

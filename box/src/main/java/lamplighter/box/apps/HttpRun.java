@@ -84,6 +84,11 @@ public final class HttpRun implements AppRun, RunListener {
             }
 
             @Override
+            public boolean canShutOff() {
+                return launcher.canShutOff();
+            }
+
+            @Override
             public int mostAwake() {
                 return launcher.mostAwake();
             }

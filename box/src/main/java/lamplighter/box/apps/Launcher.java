@@ -29,6 +29,11 @@ public interface Launcher {
         return 0;
     }
 
+    /** As {@link AppRun.Starter#canShutOff}, on any thread. */
+    default boolean canShutOff() {
+        return false;
+    }
+
     /** As {@link AppRun.Starter#haveSameSecrets}, on any thread. */
     default boolean haveSameSecrets(AppId app, Definition one, Definition other) {
         return false;

@@ -57,6 +57,11 @@ public record ContainerSettings(
     }
 
     @Override
+    public boolean canShutOff() {
+        return true;
+    }
+
+    @Override
     public boolean prepares() {
         return true;
     }

@@ -38,6 +38,11 @@ public interface RunKind {
         default boolean prepares() {
             return false;
         }
+
+        /** Whether its runs obey a {@link Reach}. */
+        default boolean canShutOff() {
+            return false;
+        }
     }
 
     /** Why it cannot run such an app at all. */

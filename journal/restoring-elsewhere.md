@@ -1,0 +1,21 @@
+# A restore into another bucket
+
+**The problem.** A restore fences only its own bucket, and gives higher generations. A rehearsal therefore shut the real apps out of their databases (G605), and a restore
+beside a source that was merely out of reach made two fleets (G185).
+
+| option | verdict |
+|---|---|
+| Always restore locked, and add `cluster promote` | One more step in every disaster, and a cluster that changes kind. |
+| Refuse if a box beats in the source | No proof: boxes that are off come back, and then there are two fleets. |
+| Halt the source whenever it answers | A rehearsal with a forgotten flag would take production down. |
+| **Refuse if a box runs there. Otherwise halt it, and look again after a lease** | Kept. A source that cannot be read, or may have a box riding out an outage, needs the operator's word. |
+
+The operator's word is not taken while the source is seen to run. With it, the source gets 3 s to answer, since each second is one more of an outage.
+
+**Which bucket is the backup's own?** The one at its address, or one that holds the same cluster and is no copy. Backups now store the cluster's id. Those of 0.6.0 have neither, and need the word even in place.
+A bucket that the fleet has left and that was then emptied cannot be told from an empty disk. That remains.
+
+**A rehearsal** is one from its creation and for good, so no mistyped address turns a real fleet into one or the reverse. The fact is in the settings, for boxes and backups, and in `cluster`, for a recovery that has lost the settings.
+Its containers get secrets and scheduled wakes, since with no network they can harm nothing, and opening the secrets is what a rehearsal should prove. Nothing can confine a plain process, a driver or a library app, so those are held back.
+
+**Tests that changed.** `aSourceThatIsGoneHoldsNoRestoreUp` asserted the very thing that made G185, and now asserts that the word is needed and is enough. Three restores into another store gained a flag.
