@@ -146,6 +146,40 @@ class UploadTest {
         assertThat(status.get()).isEqualTo(200);
     }
 
+    /** The sender's kernel still has much of the body, and would drop that on getting more of the reply. */
+    @Test
+    void soItDoesIfTheAppReportsItsProgressMeanwhile() throws Exception {
+        var status = new FutureTask<>(() -> {
+            try (var client = chain.client()) {
+                upload(client, 32, 0);
+                return client.head().status();
+            }
+        });
+        Thread.startVirtualThread(status);
+        try (var app = chain.accept()) {
+            app.head();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n");
+            for (int i = 0; i < 32; i++) {
+                app.send("1\n.\n");
+                Thread.sleep(50);
+                assertThat(app.bytes(MEBIBYTE.length()).length()).isEqualTo(MEBIBYTE.length());
+            }
+        }
+        assertThat(status.get()).isEqualTo(200);
+    }
+
+    @Test
+    void aSenderThatWaitsForThatReportGetsIt() throws IOException {
+        try (var client = chain.client().send("PUT / HTTP/1.1\nHost: a\nContent-Length: 2\n\nh");
+                var app = chain.accept()) {
+            app.head();
+            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n1\n" + app.bytes(1) + "\n");
+
+            assertThat(client.head().status()).isEqualTo(200);
+            assertThat(client.chunk()).isEqualTo("h");
+        }
+    }
+
     @Test
     void soItDoesIfTheSenderOfASpooledBodyLeaves(@TempDir Path folder) throws Exception {
         try (var app = acknowledgeSpooledBodyWhoseSenderLeaves(folder, () -> {})) {

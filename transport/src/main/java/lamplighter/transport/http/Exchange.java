@@ -40,6 +40,9 @@ public final class Exchange {
     /** A cut waits until a proxy has passed the reply's start on. A client that gets none of it would send its request again. */
     private static final Duration FOR_A_PROXY = Duration.ofMillis(500);
 
+    /** Longer than a round trip, and than TCP takes to repeat one lost packet. */
+    private static final Duration SENDERS_PAUSE = Duration.ofMillis(500);
+
     private final Inbound inbound;
     private final Loop loop;
     private final HttpRequest request;
@@ -552,6 +555,23 @@ public final class Exchange {
     /** Whether an app has acknowledged the upload, and more of it is to come. To end the exchange now would cut that short. */
     public boolean owesAcknowledgedBody() {
         return open && attempt != null && attempt.acceptsUpload() && !upload.hasEnded();
+    }
+
+    /** Whether the client may have written more of an acknowledged upload than has arrived. One in chunks may be a dialogue. */
+    boolean senderMayBeAhead() {
+        return owesAcknowledgedBody() && (!upload.lacksLength() || !upload.hasRoom());
+    }
+
+    /** Calls back once the client has sent nothing for a moment, though it could have. It may be waiting for the reply. */
+    void whenSenderPauses(Runnable task) {
+        long before = wantsInput() ? upload.receivedBytes() : -1;
+        loop.after(SENDERS_PAUSE.toNanos(), () -> {
+            if (wantsInput() && upload.receivedBytes() == before) {
+                task.run();
+            } else if (open && !upload.hasEnded()) {
+                whenSenderPauses(task);
+            }
+        });
     }
 
     boolean isUpgrade() {

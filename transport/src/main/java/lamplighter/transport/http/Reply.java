@@ -46,7 +46,7 @@ final class Reply {
     private boolean keepAlive;
     private @Nullable ArrayDeque<Object> held;
 
-    /** The start of a reply that waits for the end of its upload. */
+    /** The part of a reply that waits for the end of its upload. */
     private @Nullable List<Object> early;
 
     private int earlyBytes;
@@ -104,7 +104,11 @@ final class Reply {
                 && !(piece instanceof LastHttpContent)
                 && exchange.awaitsUpload(head)) {
             early = new ArrayList<>(List.of(piece));
-        } else if (early != null) {
+        } else if (early != null || waitsForSender(piece)) {
+            if (early == null) {
+                early = new ArrayList<>();
+                exchange.whenSenderPauses(this::stopAwaitingUpload);
+            }
             early.add(piece);
             earlyBytes += piece instanceof HttpContent part ? part.content().readableBytes() : 0;
             // The app is done, or can go on only once its reply is taken.
@@ -116,10 +120,24 @@ final class Reply {
         }
     }
 
+    /**
+     * A sender may close on reading the status, with much of the body still in its own kernel. That goes on sending, unless it is
+     * sent more of the reply, which it answers with a reset.
+     */
+    private boolean waitsForSender(Object piece) {
+        return !toEdge
+                && begun
+                && piece instanceof HttpContent
+                && !(piece instanceof LastHttpContent)
+                && earlyBytes <= MOST_EARLY
+                && exchange.senderMayBeAhead();
+    }
+
     void stopAwaitingUpload() {
         List<Object> waiting = early;
         early = null;
         if (waiting != null) {
+            earlyBytes = earlyBytes > MOST_EARLY ? earlyBytes : 0;
             waiting.forEach(this::pass);
             inbound.flush();
         }
