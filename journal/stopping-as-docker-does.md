@@ -49,3 +49,8 @@ It is therefore stopped first, while they serve. One that wakes only after that 
 
 The box's drain and an operator's order both wait for the longest stop beyond their usual limits. Disowning needed nothing, since its patience begins once the apps are gone.
 An edge's hold was left alone: the proxies in front of it have limits of their own.
+
+## Counting kills
+
+No rule saves every script, so `apps show` counts the stops that ended in a kill. A beat could have carried that with no write, but the kills that matter most come in a move, after which another box's beat is read.
+So the count is stored with the app's versions, and goes out with the release. It stops at 100, or an app that never exits when asked would cost a write at each sleep for good.

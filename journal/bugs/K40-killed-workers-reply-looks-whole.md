@@ -27,5 +27,7 @@ The socket shows the same bytes and the same close, and the kernel the same deat
 | Never take a container's exit for a clean end | Not built. It would cut the last whole reply of every app that exits when it has answered. |
 | Refuse or reset every reply of no length | Not built. That is what Python's own server sends. |
 
+**Detection.** `apps show` names a version that has sent such a reply (`SymptomsIT`).
+
 **What holds regardless.** Neither box nor edge vouches for such a reply. They add no length and no last chunk, so the visitor gets the bytes and the close that it would get from the app itself
 (`RelayTest.aReplyWithNoFramingIsGivenNoneAndCostsTheBoxNoConnection`). A cut that the box does know of shows as a reset.

@@ -19,4 +19,7 @@ So the one fix is to send no B, which is the default.
 | Have the server echo a number from each request | No server does so unasked, so the apps that [need the setting](F146-busy-uvicorn-app-starves.md) would break. |
 | One connection for each visitor | Behind a proxy a box cannot tell visitors apart, and new visitors would starve as in F146. |
 
+**Detection.** A server that makes this mistake seldom makes it only at the one moment that hides it. So bytes behind a reply, on an idle connection, or in place of a kept connection's next status line
+turn reuse off for that version. That is stored with its versions (`Symptoms`), so it holds on the next box too. Test: `SymptomsIT`.
+
 **Tests.** `KeepAliveTest.anExchangeThatInvitesStrayBytesEndsItsConnection`, and `KeepAliveTest.norDoThoseThatComeAfterTheNextRequest`, expected to fail.

@@ -6,6 +6,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Symptoms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,16 @@ public final class RunTenure {
             throw new IllegalArgumentException("an app may ask to stay awake for up to an hour at a time");
         }
         signs.keepAwake(span);
+    }
+
+    /** As {@link AppTenure#showed}. */
+    public void showed(Symptoms.Kind kind) {
+        tenure.showed(definition.version(), kind);
+    }
+
+    /** As {@link AppTenure#hasStrayed}. */
+    public boolean hasStrayed() {
+        return tenure.hasStrayed(definition.version());
     }
 
     /** As {@link AppTenure#readState}. */

@@ -51,6 +51,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
     private @Nullable RunFate fate;
     private @Nullable ReplyWriter writer;
     private @Nullable HeldSockets webSockets;
+    private Runnable unframed = () -> {};
     private long webSocket;
     private String appsAddress = "";
     private boolean gathering;
@@ -116,7 +117,13 @@ final class AdmittedRequest extends AppRequest implements Observer {
         }
     }
 
-    void forward(Upstream upstream, @Nullable String key, RunFate ofRun, @Nullable HeldSockets runsWebSockets) {
+    void forward(
+            Upstream upstream,
+            @Nullable String key,
+            RunFate ofRun,
+            @Nullable HeldSockets runsWebSockets,
+            Runnable ifUnframed) {
+        unframed = ifUnframed;
         webSockets = runsWebSockets;
         fate = ofRun;
         appsAddress = upstream.address();
@@ -258,6 +265,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
 
     @Override
     public void replyEndsByClosing() {
+        unframed.run();
         var _ = exchange.eventLoop().schedule(this::findWriter, FIND_WRITER_AFTER.toMillis(), TimeUnit.MILLISECONDS);
     }
 

@@ -22,6 +22,7 @@ import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.RunListener;
 import lamplighter.runner.sockets.HeldSockets;
@@ -53,6 +54,7 @@ public final class HttpRun implements AppRun, RunListener {
     private @Nullable HeldSockets webSockets;
     private boolean hasListened;
     private boolean reuses;
+    private boolean hasSentUnframed;
     private long runsUntil = System.nanoTime();
     private boolean gone;
 
@@ -117,7 +119,17 @@ public final class HttpRun implements AppRun, RunListener {
     public void started(int run, String address) {
         Upstream.Check own = launcher.checkFor(id, address);
         upstream = Upstream.app(
-                Integer.toString(id), address, (client, verdict) -> check(own, client, verdict), this::mayReuse);
+                Integer.toString(id), address, (client, verdict) -> check(own, client, verdict), new Upstream.Reuse() {
+                    @Override
+                    public boolean isAllowed() {
+                        return mayReuse();
+                    }
+
+                    @Override
+                    public void strayBytesCame() {
+                        tenure.showed(Symptoms.Kind.STRAY_BYTES);
+                    }
+                });
         listener.started();
     }
 
@@ -132,12 +144,15 @@ public final class HttpRun implements AppRun, RunListener {
 
     /** Not if the run may be frozen before it reads: at a thaw, a server's idle timer fires first. */
     private boolean mayReuse() {
-        return reuses && System.nanoTime() - runsUntil < 0;
+        return reuses && !tenure.hasStrayed() && System.nanoTime() - runsUntil < 0;
     }
 
     @Override
     public void gone(int run, Ending ending) {
         gone = true;
+        if (Boolean.TRUE.equals(ending.outstayed())) {
+            tenure.showed(Symptoms.Kind.KILLED_STOP);
+        }
         requireNonNull(fate).ended(ending.kind() == Ending.Kind.CLEAN && !ending.leftProcesses());
         AppRun.Exit exit = switch (ending.kind()) {
             case CLEAN -> AppRun.Exit.CLEAN;
@@ -192,7 +207,14 @@ public final class HttpRun implements AppRun, RunListener {
             if (tenure.generation() > tenure.firstGeneration()) {
                 request.exchange().request().headers().set(GENERATION_HEADER, tenure.generation());
             }
-            request.forward(app, launcher.keyFor(id), requireNonNull(fate), webSockets);
+            request.forward(app, launcher.keyFor(id), requireNonNull(fate), webSockets, this::sentUnframedReply);
+        }
+    }
+
+    private void sentUnframedReply() {
+        if (!hasSentUnframed) {
+            hasSentUnframed = true;
+            tenure.showed(Symptoms.Kind.UNFRAMED_REPLY);
         }
     }
 
@@ -221,6 +243,7 @@ public final class HttpRun implements AppRun, RunListener {
     @Override
     public void reuseConnections() {
         reuses = true;
+        tenure.readState(_ -> {}); // An inherited run has yet to learn whether its version has strayed.
     }
 
     @Override

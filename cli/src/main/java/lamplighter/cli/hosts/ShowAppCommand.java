@@ -6,12 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
 import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.catalog.HostRow;
 import picocli.CommandLine.Command;
@@ -43,6 +45,7 @@ final class ShowAppCommand extends AppCommand {
         if (job != null) {
             table.row("Last job", describe(job));
         }
+        Optional.ofNullable(report.versions().symptoms()).ifPresent(symptoms -> addSymptoms(table, symptoms));
         report(json, new Ownership(report).addTo(table));
         return 0;
     }
@@ -61,6 +64,27 @@ final class ShowAppCommand extends AppCommand {
                         job.hasNonNull("cause")
                                 ? ": " + job.path("cause").asText().replaceAll("\\p{Cntrl}+", " ")
                                 : "");
+    }
+
+    private static void addSymptoms(Table table, Symptoms seen) {
+        String version = "version " + seen.version();
+        if (seen.killedStops() > 0) {
+            table.row(
+                    "Killed stops",
+                    "%d%s of %s, the last at %s; have it exit when asked, or raise its stop-timeout"
+                            .formatted(
+                                    seen.killedStops(),
+                                    seen.killedStops() == Symptoms.MOST_COUNTED ? " or more" : "",
+                                    version,
+                                    seen.lastKilled()));
+        }
+        if (seen.strayBytes()) {
+            table.row("Stray bytes", version + " wrote past the end of a reply, so its connections are not reused");
+        }
+        if (seen.unframedReplies()) {
+            table.row(
+                    "Unframed replies", version + " sends neither a length nor chunks, so a cut reply can look whole");
+        }
     }
 
     private static void addDefinition(Table table, Versions versions) {

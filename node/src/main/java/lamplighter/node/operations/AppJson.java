@@ -20,6 +20,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.JobResult;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -56,6 +57,15 @@ public final class AppJson {
                     .put("box", job.box())
                     .put("took_ms", job.tookMillis())
                     .put("cause", job.cause());
+        }
+        Symptoms symptoms = report.versions().symptoms();
+        if (symptoms != null) {
+            json.putObject("symptoms")
+                    .put("version", symptoms.version())
+                    .put("killed_stops", symptoms.killedStops())
+                    .put("last_killed", Objects.toString(symptoms.lastKilled(), null))
+                    .put("stray_bytes", symptoms.strayBytes())
+                    .put("unframed_replies", symptoms.unframedReplies());
         }
         return ownership(versions(json, app.ref(), report.versions()), report);
     }

@@ -321,10 +321,7 @@ final class GuardedRun implements LiveRun {
 
     private void giveTimeToStop() {
         deadline.cancel();
-        killAt(
-                Spans.min(stopClock.get().plus(stopTimeout), stopEndsBy),
-                stopClock,
-                "killed, as it did not exit when asked");
+        killAt(Spans.min(stopClock.get().plus(stopTimeout), stopEndsBy), stopClock, Ending.outstayedItsStop());
     }
 
     @Override
@@ -347,15 +344,15 @@ final class GuardedRun implements LiveRun {
         }
     }
 
-    void killAt(Duration due, Supplier<Duration> clock, String why) {
+    void killAt(Duration due, Supplier<Duration> clock, Ending cause) {
         Duration left = due.minus(clock.get());
         deadline = thread.after(left, () -> {
             if (clock.get().compareTo(due) < 0) {
-                deadline = thread.after(LONGEST_PAUSE, () -> killAt(due, clock, why));
+                deadline = thread.after(LONGEST_PAUSE, () -> killAt(due, clock, cause));
             } else if (termination != null && due.compareTo(stopEndsBy) < 0 && termination.extend()) {
                 giveTimeToStop();
             } else {
-                ended(Ending.other(why));
+                ended(cause);
             }
         });
     }

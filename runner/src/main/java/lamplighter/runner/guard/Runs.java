@@ -112,7 +112,9 @@ final class Runs {
             } else if (!live.isEnding()) {
                 Duration limit = settings.startTimeout();
                 live.killAt(
-                        thawedTime.get().plus(limit), thawedTime, "did not finish within " + limit.toMillis() + " ms");
+                        thawedTime.get().plus(limit),
+                        thawedTime,
+                        Ending.other("did not finish within " + limit.toMillis() + " ms"));
                 attempt(live, step -> program.runToItsEnd(step, kind instanceof Command));
             }
         });

@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param why for the log
  * @param leftProcesses whether any of its processes had to be killed
+ * @param outstayed true if it was asked to stop, and was killed when its time was up. A guard of format 3 does not say.
  */
-public record Ending(Kind kind, String why, boolean leftProcesses) {
+public record Ending(
+        Kind kind,
+        String why,
+        boolean leftProcesses,
+        @Nullable Boolean outstayed) {
     /** What follows for the app's next start. */
     public enum Kind {
         /** It exited with status 0, unasked. */
@@ -22,7 +27,11 @@ public record Ending(Kind kind, String why, boolean leftProcesses) {
     }
 
     public static Ending other(String why) {
-        return new Ending(Kind.OTHER, why, false);
+        return new Ending(Kind.OTHER, why, false, null);
+    }
+
+    public static Ending outstayedItsStop() {
+        return new Ending(Kind.OTHER, "killed, as it did not exit when asked", false, true);
     }
 
     public static Ending notStarted(@Nullable String why) {
@@ -30,18 +39,18 @@ public record Ending(Kind kind, String why, boolean leftProcesses) {
     }
 
     public static Ending interrupted(String why) {
-        return new Ending(Kind.INTERRUPTED, why, false);
+        return new Ending(Kind.INTERRUPTED, why, false, null);
     }
 
     public static Ending unavailable(String why) {
-        return new Ending(Kind.UNAVAILABLE, "could not be started: " + why, false);
+        return new Ending(Kind.UNAVAILABLE, "could not be started: " + why, false, null);
     }
 
     public static Ending exited(int status) {
-        return new Ending(status == 0 ? Kind.CLEAN : Kind.OTHER, "exited with status " + status, false);
+        return new Ending(status == 0 ? Kind.CLEAN : Kind.OTHER, "exited with status " + status, false, null);
     }
 
     public Ending withProcessesLeft() {
-        return new Ending(kind, why, true);
+        return new Ending(kind, why, true, outstayed);
     }
 }

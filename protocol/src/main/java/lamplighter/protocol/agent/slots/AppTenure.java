@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.beat.Routed;
 import org.jspecify.annotations.Nullable;
 
@@ -151,4 +152,12 @@ public interface AppTenure {
 
     /** The app has no run, request or commit here. Call it on the thread that admits requests, and use this no more. */
     void forget();
+
+    /** Any thread may say that a run of that version has shown the symptom. */
+    default void showed(long version, Symptoms.Kind kind) {}
+
+    /** Whether that version has written stray bytes, here or as far as the last read of its state says. */
+    default boolean hasStrayed(long version) {
+        return false;
+    }
 }

@@ -11,6 +11,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.DeathChain;
@@ -34,6 +35,7 @@ final class HeldApp implements AppTenure {
     private volatile @Nullable LocalTick readyAt;
     private volatile @Nullable LocalTick readingSince;
     private volatile @Nullable JobResult lastJob;
+    private volatile long strayedVersion = -1;
     private volatile boolean admits = true;
     private volatile boolean mayCommit = true;
     private volatile boolean isKept;
@@ -79,12 +81,18 @@ final class HeldApp implements AppTenure {
     @Override
     public void readState(Consumer<State> reply) {
         SavedState state = holding.binding().stateOf(app.id());
-        if (state != null && !state.isDefined()) {
+        if (state != null && !state.hasRecord()) {
             reply.accept(StatePages.asRead(state));
         } else {
-            ownership
-                    .pages()
-                    .find(holding, app.id(), found -> lastJob = holding.jobs().latest(app.id(), found), reply);
+            ownership.pages().find(holding, app.id(), this::wasRead, reply);
+        }
+    }
+
+    private void wasRead(SavedState state) {
+        lastJob = holding.jobs().latest(app.id(), state);
+        Symptoms symptoms = state.versions().symptoms();
+        if (symptoms != null && symptoms.strayBytes()) {
+            strayedVersion = symptoms.version();
         }
     }
 
@@ -220,6 +228,23 @@ final class HeldApp implements AppTenure {
     @Override
     public void failed(Definition definition, String cause) {
         ownership.context().scheduler().execute(() -> holding.definitions().failed(app, definition, cause));
+    }
+
+    @Override
+    public void showed(long version, Symptoms.Kind kind) {
+        if (kind == Symptoms.Kind.STRAY_BYTES) {
+            strayedVersion = version;
+        }
+        ownership.context().scheduler().execute(() -> {
+            if (mayCommit) { // Or the app has left the slot, which would keep a record of it for good.
+                holding.definitions().showed(app, version, kind);
+            }
+        });
+    }
+
+    @Override
+    public boolean hasStrayed(long version) {
+        return strayedVersion == version;
     }
 
     @Override

@@ -12,6 +12,7 @@ import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.BindingEdit;
 import lamplighter.protocol.state.binding.DefinitionEdit;
@@ -182,6 +183,14 @@ final class HeldDefinitions {
     void failed(AppRef app, Definition run, String cause) {
         if (ownership.roster().format() == Format.NEWEST) {
             note(new DefinitionEdit.Failed(app, run, cause));
+        }
+    }
+
+    /** Before format 4 that cannot be stored. */
+    void showed(AppRef app, long version, Symptoms.Kind kind) {
+        if (ownership.roster().format() == Format.NEWEST) {
+            note(new DefinitionEdit.Showed(
+                    app, version, kind, ownership.follower().storeClock()));
         }
     }
 

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param changed leaves out the first version, whose keys say what it changed
  * @param failure why the current version, which has never served, did not start
  * @param history the last few versions before the current one to have served, newest first, to which a rollback may return by number
+ * @param symptoms of the last version to have shown any
  */
 public record Versions(
         Status status,
@@ -42,7 +43,9 @@ public record Versions(
         @Nullable KeyChanges changed,
         @Format4 @Nullable String failure,
 
-        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Definition> history) {
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Definition> history,
+
+        @Format4 @Nullable Symptoms symptoms) {
     /** An app that has never been given a definition is taken to have served without one. */
     public static final Versions NONE = blank(Status.SERVED);
 
@@ -109,7 +112,7 @@ public record Versions(
             @Format4 @Nullable RequestId id) {}
 
     private static Versions blank(Status status) {
-        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of());
+        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of(), null);
     }
 
     public boolean mayRun() {
@@ -211,13 +214,14 @@ public record Versions(
                 log,
                 changed,
                 proves ? null : failure,
-                history);
+                history,
+                symptoms);
     }
 
     /** A run of that version has failed to start. That counts only against a version which has never served, and has a fallback. */
     public Versions failed(Definition run, String cause) {
         return fallback() != null && current.startsAs(run)
-                ? new Versions(status, current, earlier, deploying, log, changed, shortened(cause), history)
+                ? new Versions(status, current, earlier, deploying, log, changed, shortened(cause), history, symptoms)
                 : this;
     }
 
@@ -234,7 +238,12 @@ public record Versions(
                 log,
                 changed,
                 failure,
-                history);
+                history,
+                symptoms);
+    }
+
+    public Versions showing(@Nullable Symptoms seen) {
+        return new Versions(status, current, earlier, deploying, log, changed, failure, history, seen);
     }
 
     private static Definition withDigestOf(Definition found, Definition version) {
@@ -256,7 +265,8 @@ public record Versions(
                         ? null
                         : requireNonNullElse(changed, KeyChanges.NONE).with(current, definition),
                 null,
-                next.keepsHistory() ? keptAsFarAsTheyFit() : history);
+                next.keepsHistory() ? keptAsFarAsTheyFit() : history,
+                symptoms);
     }
 
     private List<Definition> keptAsFarAsTheyFit() {
@@ -268,7 +278,7 @@ public record Versions(
     }
 
     private Versions with(@Nullable Attempt attempt, List<Outcome> logged) {
-        return new Versions(status, current, earlier, attempt, logged, changed, failure, history);
+        return new Versions(status, current, earlier, attempt, logged, changed, failure, history, symptoms);
     }
 
     private List<Outcome> logging(Attempt attempt, Ending ending, @Nullable String cause) {

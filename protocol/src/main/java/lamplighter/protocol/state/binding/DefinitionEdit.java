@@ -3,8 +3,11 @@ package lamplighter.protocol.state.binding;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(DefinitionEdit.SetNext.class),
     @JsonSubTypes.Type(DefinitionEdit.BeginDeploy.class),
     @JsonSubTypes.Type(DefinitionEdit.EndDeploy.class),
-    @JsonSubTypes.Type(DefinitionEdit.Served.class)
+    @JsonSubTypes.Type(DefinitionEdit.Served.class),
+    @JsonSubTypes.Type(DefinitionEdit.Showed.class)
 })
 public sealed interface DefinitionEdit {
     AppRef app();
@@ -30,6 +34,8 @@ public sealed interface DefinitionEdit {
             case BeginDeploy begin -> before.beginDeploy(begin.next());
             case EndDeploy end -> before.endDeploy(end.ending(), end.cause());
             case Served served -> before.served(served.definition());
+            case Showed(AppRef _, long version, Symptoms.Kind kind, StoreTime at) ->
+                before.mayRun() ? before.showing(Symptoms.adding(before.symptoms(), version, kind, at)) : before;
             case Pinned pinned -> before.pinned(pinned.found());
             case Failed failed -> before.failed(failed.run(), failed.cause());
         };
@@ -51,6 +57,8 @@ public sealed interface DefinitionEdit {
     }
 
     record Served(AppRef app, Definition definition) implements DefinitionEdit {}
+
+    record Showed(AppRef app, long version, @Format4 Symptoms.Kind kind, StoreTime at) implements DefinitionEdit {}
 
     /**
      * What the next start would find out again. It goes straight into the app's page, or is dropped. So it never lies in a stored

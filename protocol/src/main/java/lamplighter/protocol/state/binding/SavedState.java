@@ -63,10 +63,16 @@ public record SavedState(
     }
 
     public boolean isNone() {
-        return bytes == null && !lost && !isDefined();
+        return bytes == null && !lost && !hasRecord();
     }
 
+    /** Whether an operator has defined it. A box's note of its symptoms is no sign that the bucket still has its definition. */
     public boolean isDefined() {
+        return definitions != null && !definitions.showing(null).equals(Versions.NONE);
+    }
+
+    /** Whether anything is kept of its versions. */
+    public boolean hasRecord() {
         return !versions().equals(Versions.NONE);
     }
 

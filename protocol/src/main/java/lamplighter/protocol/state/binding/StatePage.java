@@ -79,7 +79,7 @@ public record StatePage(
 
     boolean defines() {
         return branches.stream().anyMatch(Branch::defines)
-                || states.values().stream().anyMatch(SavedState::isDefined);
+                || states.values().stream().anyMatch(SavedState::hasRecord);
     }
 
     boolean runsUnasked() {
