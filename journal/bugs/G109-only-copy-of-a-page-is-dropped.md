@@ -25,6 +25,7 @@ A slot that goes with no such check [keeps its copies](G431-copies-end-with-the-
 **The backup asks, in 0.7.0.** The steady round does not see such damage in a slot of over four pages, and is put off while the bucket is strained, so a backup named those apps as lost.
 "A backup only reads" was a choice, and the only obstacle. A backup has just read every page, so it knows which are bad, and now orders their write-back as `recover` does. A sound bucket still gets no write.
 If the order is refused or unanswered, the backup waits for a round as before. An operator's drain has no deadline, so it now reads every page before a slot goes.
+Reading with no limit at all brought G501 back, where one read never ends, so it stops once no read has ended for 10 s.
 
 **What is left.** A shutdown and an upgrade in place have deadlines, and miss such damage in what they cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
 All of these need a store that damages what it has confirmed.

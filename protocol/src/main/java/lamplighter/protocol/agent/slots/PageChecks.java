@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Scope;
@@ -71,7 +72,7 @@ final class PageChecks {
      * For slots whose copies are about to be given up. Damage can leave a tag as it was, so it goes on to read what a listing vouched for.
      * Completes with whether it had time for all of that.
      *
-     * @param hasTime whether the reading may go on past {@link #LONGEST_READING}
+     * @param hasTime whether the reading may go on past {@link #LONGEST_READING}, for as long as reads keep ending
      */
     CompletableFuture<Boolean> checkLast(Collection<Holding> holdings, BooleanSupplier hasTime) {
         List<Holding> all = List.copyOf(holdings);
@@ -88,6 +89,9 @@ final class PageChecks {
         var reads = new Scope(context);
         var repairs = new ArrayList<CompletableFuture<?>>();
         var inTime = new CompletableFuture<Boolean>();
+        var lastRead = new AtomicReference<>(LocalTick.LONG_AGO);
+        // One read that never ends must not keep a slot on an unwell box.
+        BooleanSupplier goesOn = () -> hasTime.getAsBoolean() && !context.elapsed(lastRead.get(), LONGEST_READING);
         reads.context()
                 .at(
                         deadline,
@@ -96,12 +100,13 @@ final class PageChecks {
                                 Futures.until(
                                         reads.context(),
                                         Duration.ofSeconds(1),
-                                        () -> completedFuture(!hasTime.getAsBoolean())),
+                                        () -> completedFuture(!goesOn.getAsBoolean())),
                                 _ -> inTime.complete(false)));
         var all = Fanout.each(
                 keys,
                 PAGES_AT_ONCE,
                 key -> StatePage.fetch(reads.context(), key).thenCompose(page -> {
+                    lastRead.set(context.now());
                     if (page.isPresent()) {
                         return Futures.done();
                     }
