@@ -47,7 +47,7 @@ These lost on paper.
 
 ## What it costs
 
-- `apps set` and `apps create` with a tag need a box and the registry, and take one request of the registry each. A set also takes one more order.
+- `apps set` and `apps create` with a tag need a box and the registry, and each gets one manifest, which Docker Hub counts as a pull. A set also takes one more order.
 - A deploy with no keys no longer gets a new push.
 - After a failed deploy, visitors may wait for a second failed start, if what was set is broken too. Before, the old run came straight back.
 - A page holds up to 16 KiB more for each app, for `rollback --to`.
@@ -56,6 +56,7 @@ These lost on paper.
 
 - **A failed deploy's edit can mark the version as failed by itself.** Every reader applies edits, and none knows the format. A mixed fleet would have got a format 4 page. The box now adds that fact.
 - **A fallback differs from what it replaces.** After a set and a set back they are alike, and the app fell back from the fallback without a pause.
+- **A version that has failed needs an operator.** A new password may be set before the database takes it. The old version then runs, and fails for good once the database has changed. Each is now the other's fallback.
 - **A roster with a member has a box.** The last box stays a member after it has left, so `create` waited for it.
 
 ## Tests

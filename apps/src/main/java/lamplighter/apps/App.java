@@ -32,7 +32,7 @@ final class App {
     private record Bar(String reason, String why, LocalTick foundAt) {}
 
     final AppTenure tenure;
-    final Versions versions = new Versions();
+    final NextVersion versions = new NextVersion();
     final AppHealth health;
     final Wants wants = new Wants();
     final Job job;

@@ -20,7 +20,7 @@ final class Outcomes {
     private final App app;
     private final AppTenure tenure;
     private final AppHealth health;
-    private final Versions versions;
+    private final NextVersion versions;
     private final Wants wants;
     private final Job job;
     private final AppEvents events;

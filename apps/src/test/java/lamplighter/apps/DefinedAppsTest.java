@@ -70,9 +70,7 @@ class DefinedAppsTest {
                 .extracting(run -> run.tenure.definition().version())
                 .startsWith(2L, 1L, 2L, 1L);
         assertThat(shop.versionsFailed).isEmpty();
-        assertThat(shop.complaints)
-                .isNotEmpty()
-                .allMatch("it exited; nor did the version before start: it exited"::equals);
+        assertThat(shop.complaints).isNotEmpty().allMatch("it exited; nor did its fallback start: it exited"::equals);
     }
 
     @Test

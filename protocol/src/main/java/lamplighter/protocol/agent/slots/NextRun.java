@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The version that an app's next run is of.
  *
- * @param fallback what runs if that fails to start. Null if it has served before, or no other version has.
+ * @param fallback what is tried if that fails to start, as {@link Versions#fallback} says
  */
 public record NextRun(Definition definition, @Nullable Definition fallback) {
     public static final NextRun UNDEFINED = new NextRun(Definition.NONE, null);

@@ -124,11 +124,15 @@ public record Versions(
         return failure == null || earlier == null ? current : earlier.placedAs(current);
     }
 
-    /** What runs if {@link #next} fails to start. Null if that has served, or nothing else has. */
+    /**
+     * What is tried if {@link #next} fails to start. Null if the current version has served, or nothing else has. One that has failed is the
+     * fallback in its turn, since its cause may have passed: a database may take only its new password by now.
+     */
     public @Nullable Definition fallback() {
-        return status == Status.UNTRIED && failure == null && earlier != null && !earlier.startsAs(current)
-                ? earlier.placedAs(current)
-                : null;
+        if (status != Status.UNTRIED || earlier == null || earlier.startsAs(current)) {
+            return null;
+        }
+        return failure == null ? earlier.placedAs(current) : current;
     }
 
     /** Whether the app is woken with no visitor. */

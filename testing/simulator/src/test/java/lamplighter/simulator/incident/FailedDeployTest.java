@@ -1,5 +1,6 @@
 package lamplighter.simulator.incident;
 
+import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -84,6 +85,34 @@ class FailedDeployTest extends Incident {
 
         assertThat(get()).isInstanceOf(Answer.Served.class);
         assertThat(started).containsExactly(1L);
+    }
+
+    @Test
+    void aVersionThatFailedIsTriedAgainOnceItsFallbackFails() {
+        open(3, 1);
+        complete(change(Verb.DEPLOY, Map.of("image", "v1:GOOD", "env.PASSWORD", "old")));
+        complete(change(Verb.SET, Map.of("env.PASSWORD", "new")));
+
+        visitAfterOneFailedStart();
+        assertThat(running().variables()).containsEntry("PASSWORD", "old");
+        visitAfterOneFailedStart();
+
+        assertThat(running().variables()).containsEntry("PASSWORD", "new");
+        assertThat(history.versionsOf(history.catalog().app(SHOP)).failure()).isNull();
+    }
+
+    private void visitAfterOneFailedStart() {
+        complete(fleet.operator().restartApp(SHOP));
+        var apps = owner().agent().apps();
+        apps.failStarts(FOR_GOOD);
+        fleet.watch(new Observer() {
+            @Override
+            public void neverReady(RunTenure run) {
+                apps.failStarts(ZERO);
+            }
+        });
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        runFor(2);
     }
 
     @Test

@@ -10,11 +10,11 @@ import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which definition an app's next run is of: the one on trial in a deploy, or else the one that its slot last gave. If that one has
- * never served and fails to start, its fallback is next. The slot hears of the failure only once the fallback has started here, since
+ * Says which definition an app's next run is of: the one on trial in a deploy, or else the one that its slot last gave. If that one
+ * fails to start and has a fallback, the fallback is next. The slot hears of the failure only once the fallback has started here, since
  * otherwise the fault may be this box's, or a database's (rule 20).
  */
-final class Versions {
+final class NextVersion {
     private record Trial(Definition definition, Consumer<Optional<DeployFailure>> failure) {}
 
     /** A version that did not start. */
@@ -60,14 +60,14 @@ final class Versions {
         return true;
     }
 
-    /** A start has failed, and no fallback follows. If it was the fallback's, the wanted version is next again, and its cause comes first. */
+    /** A start has failed, and no fallback follows. If it was the fallback's, the version before that is next again, and its cause comes first. */
     String endFallback(String cause) {
         Setback first = setback;
         setback = null;
-        return first == null ? cause : "%s; nor did the version before start: %s".formatted(first.cause(), cause);
+        return first == null ? cause : "%s; nor did its fallback start: %s".formatted(first.cause(), cause);
     }
 
-    /** A run has become ready, or finished its job. If it is a fallback's, returns the failure that this has confirmed. */
+    /** A run has become ready, or finished its job. If it is an older fallback's, returns the failure that this has confirmed. */
     Optional<Setback> served(Definition run) {
         Optional<Setback> confirmed = Optional.ofNullable(setback)
                 .filter(one -> run.version() < one.failed().version());
