@@ -117,7 +117,7 @@ class FormatTest {
                         "lineup":{"seats":[{"edge":"e1/r","since":1}]},"oldestTerm":4}"""),
                 new Golden(ToEdge.class, """
                         {"type":"Word","hint":2,"leaseMillis":7000,"epoch":5,\
-                        "held":[[4,3,1,2,false]],"dropped":[1],"bucketAgeMillis":40,"readsFail":false,"catalog":9,"edges":2}"""));
+                        "held":[[4,3,1,2,false,7]],"dropped":[1],"bucketAgeMillis":40,"readsFail":false,"catalog":9,"edges":2}"""));
     }
 
     @ParameterizedTest
@@ -165,6 +165,14 @@ class FormatTest {
         assertThat(new Cluster(3, "c").objection()).isNull();
         assertThat(new Cluster(4, "c").objection()).isNull();
         assertThat(new Cluster(5, "c").objection()).contains("format 5", "upgrade Lamplighter");
+    }
+
+    @Test
+    void aSlotInAWordMayLackItsClaimOrHaveMore() {
+        assertThat(Json.decode("[4,3,1,2,false]".getBytes(UTF_8), ToEdge.Held.class))
+                .contains(new ToEdge.Held(4, 3, 1, 2, false, null));
+        assertThat(Json.decode("[4,3,1,2,false,7,8]".getBytes(UTF_8), ToEdge.Held.class))
+                .contains(new ToEdge.Held(4, 3, 1, 2, false, 7L));
     }
 
     record Grown(
