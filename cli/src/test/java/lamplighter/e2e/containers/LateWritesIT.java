@@ -166,6 +166,26 @@ class LateWritesIT {
                 + Machine.OUTSIDE + ":5432");
     }
 
+    /** The app is asleep by then, so that only the successor of its agent can know that it still sends. */
+    @Test
+    void likewiseAcrossAMoveAfterASleepAndAnUpgrade() throws IOException {
+        keepClosedSockets();
+        Daemon box = cluster.box("a", "--app-command=" + dir.resolve("app"), "--idle-timeout=5s");
+        awaitAnswerFrom("a");
+        start("b");
+        cluster.awaitSettled(2);
+        writeIntoACut();
+        await().atMost(PATIENCE)
+                .until(() ->
+                        !machine.sh("ss -Htn state fin-wait-1 dport = 5432").isEmpty());
+        box.signal("USR2");
+        box.awaitLog("has taken over");
+        cluster.ok("drain", "a");
+        awaitAnswerFrom("b");
+
+        assertThat(heal()).containsExactly("up", "first", "ended");
+    }
+
     /** Its agent seals at once, long before the lease would have ended. */
     @Test
     void likewiseAcrossACrashOfTheGuard() throws IOException {

@@ -20,6 +20,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import jdk.net.ExtendedSocketOptions;
@@ -163,6 +164,21 @@ class RouterIT {
         await().atMost(PATIENCE).until(() -> !in(shop.network(), "ip link").contains("eth0"));
         await().atMost(PATIENCE).until(() -> flowsOfContainers() == 0);
         assertThat(session.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void whatARunHasClosedCountsNoLonger() throws IOException {
+        Container shop = container(router());
+        send(shop, DATABASE);
+        for (int i = 0; i < 5000; i++) {
+            try (var app = shop.network().inside(SocketChannel::open)) {
+                app.connect(DATABASE);
+                database.accept().close();
+            }
+        }
+
+        // By default the machine would keep them for two minutes.
+        await().atMost(Duration.ofMinutes(1)).until(() -> flowsOfContainers() == 0);
     }
 
     /** The flows are given ten minutes, so that their count does not depend on the machine's speed. */

@@ -482,7 +482,7 @@ public final class GuardLink implements AppGuard {
     }
 
     private void noteCleanedUp() {
-        if (lost.isDone() && runs.isEmpty()) {
+        if (lost.isDone() && runs.isEmpty() && senders.all().isEmpty()) {
             cleanedUp.complete(true);
         }
     }

@@ -37,6 +37,7 @@ public final class StrandedSockets implements AutoCloseable {
     private final long mark;
     private final BooleanSupplier isFrozen;
     private final BooleanSupplier sendsFreely;
+    private boolean wasFrozen;
     private List<Connection> held = List.of();
     private final Set<Long> lastCgroups = ConcurrentHashMap.newKeySet();
 
@@ -71,22 +72,28 @@ public final class StrandedSockets implements AutoCloseable {
                 .toList();
         before.forEach(this::redialIfGone); // After the listing, or one that went meanwhile would be forgotten.
         heldForGood(held).forEach(table::reset);
-        if (!held.isEmpty() && !frozen) {
+        if (frozen) {
+            wasFrozen = true;
+        } else if (wasFrozen || !held.isEmpty()) {
             resume();
         }
     }
 
-    /** TCP has backed off while its data was dropped, by up to two minutes, and an app that waits so long would seem hung. */
+    /**
+     * TCP has backed off while its data was dropped, by up to two minutes, and an app that waits so long would seem hung.
+     * No listing shows a container's sockets, so after a freeze every socket is pushed.
+     */
     private void resume() {
         Set<Long> inodes = held.stream().map(socket -> socket.entry().inode()).collect(toSet());
         try {
             RunSockets.descriptorsOf(new Members.OfCgroup(own.unified(), own.legacy()))
-                    .filter(socket -> inodes.contains(socket.inode()))
+                    .filter(socket -> wasFrozen || inodes.contains(socket.inode()))
                     .forEach(socket -> {
                         try (var holder = new FollowedProcess(socket.pid())) {
                             holder.push(socket.number());
                         }
                     });
+            wasFrozen = false;
         } catch (UncheckedIOException _) {
             // The next look tries again.
         }

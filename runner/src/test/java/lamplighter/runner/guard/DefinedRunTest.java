@@ -13,6 +13,8 @@ import lamplighter.runner.drivers.Driver;
 import lamplighter.runner.meter.LinuxMachine;
 import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.Members;
+import lamplighter.runner.run.Reach;
+import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,19 @@ class DefinedRunTest {
             guard.start(1, new RunSpec(1, "example.org/shop", null, List.of(), Map.of(), Limits.NONE, null));
 
             assertThat(guard.gone.get(1)).contains("no --app-runtime");
+            assertThat(guard.lines("seen")).isEmpty();
+        }
+    }
+
+    @Test
+    void aCommandThatMustReachNothingDoesNotStart() throws Exception {
+        try (var guard = GuardFixture.ofCommand(dir, "echo ran >seen")) {
+            guard.lease(LONG);
+            var run = new Run(1, "0".repeat(32), "app", 1, Map.of("FOLDER", dir.toString()), RunSpec.NONE);
+            guard.tell(runs -> runs.start(run.withReach(Reach.SHUT)));
+
+            eventually("its end", () -> guard.gone.containsKey(1));
+            assertThat(guard.gone.get(1)).contains("it must reach nothing");
             assertThat(guard.lines("seen")).isEmpty();
         }
     }

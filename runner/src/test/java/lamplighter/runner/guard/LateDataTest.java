@@ -16,8 +16,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import lamplighter.node.NetworkNamespace;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +66,16 @@ class LateDataTest {
         stop();
 
         assertThat(readToTheEnd()).isEqualTo(WRITTEN);
+    }
+
+    @Test
+    void butNotOnceItsSuccessorMayAct() throws Exception {
+        connect("127.0.0.1");
+        stop();
+
+        fixture.tell(runs -> runs.cut(1, true));
+
+        assertThat(readToTheEnd()).isLessThan(WRITTEN);
     }
 
     @Test
@@ -189,6 +202,44 @@ class LateDataTest {
         fixture.setLapsed(false);
 
         busy.setSoTimeout(40_000);
+        assertThat(busy.getInputStream().readNBytes(rest)).hasSize(rest);
+    }
+
+    /** As a container's socket is. Its route puts TCP's own next try 100 s away. */
+    @Test
+    void likewiseFromANetworkNamespaceOfItsOwn() throws Exception {
+        fixture = GuardFixture.ofCommand(folder, """
+            PATH=$PATH:/usr/sbin
+            exec unshare --net sh -c 'ip link set lo up
+            ip route change local 127.0.0.1 dev lo table local rto_min 100s
+            echo $$ >pid
+            until [ -e listening ]; do sleep 0.05; done
+            exec /usr/bin/python3 -c "$0" >written' '
+            import socket, time
+            busy = socket.create_connection(("127.0.0.1", 5432))
+            busy.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+            print(busy.send(bytes(100_000)), flush=True)
+            time.sleep(600)'
+            """);
+        fixture.lease(ofHours(1));
+        fixture.start(1, "shop");
+        eventually("it has its namespace", () -> !fixture.lines("pid").isEmpty());
+        database = NetworkNamespace.of(Long.parseLong(fixture.lines("pid").getFirst()))
+                .inside(ServerSocketChannel::open)
+                .socket();
+        database.setReceiveBufferSize(4096);
+        database.bind(new InetSocketAddress("127.0.0.1", 5432));
+        Files.createFile(folder.resolve("listening"));
+        busy = database.accept();
+        eventually("it has written", () -> fixture.lines("written").contains("" + WRITTEN));
+        int rest = lapseAndHoldTheRest();
+        var listings = new Semaphore(0);
+        fixture.beforeListing = listings::release;
+        listings.acquire(2);
+
+        fixture.setLapsed(false);
+
+        busy.setSoTimeout(60_000);
         assertThat(busy.getInputStream().readNBytes(rest)).hasSize(rest);
     }
 
