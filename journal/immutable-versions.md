@@ -57,6 +57,7 @@ These lost on paper.
 - **A failed deploy's edit can mark the version as failed by itself.** Every reader applies edits, and none knows the format. A mixed fleet would have got a format 4 page. The box now adds that fact.
 - **A fallback differs from what it replaces.** After a set and a set back they are alike, and the app fell back from the fallback without a pause.
 - **A version that has failed needs an operator.** A new password may be set before the database takes it. The old version then runs, and fails for good once the database has changed. Each is now the other's fallback.
+- **A command that finds a version in its draft may act on it.** Commands of one process share a write, so a creation saw its rival's definition before that was stored, and made the app live with none (seed 7300489). It now awaits the owner's answer.
 - **A roster with a member has a box.** The last box stays a member after it has left, so `create` waited for it.
 
 ## Tests

@@ -81,6 +81,13 @@ final class DefinitionChange {
     private long versionDrafted;
     private boolean hasSteered;
     private boolean looksUp;
+
+    /**
+     * A lookup's change has been found made, and the next order only awaits the owner's word. The bucket has a box's write a moment before
+     * that box knows, and a rival's edit may be no more than a draft for the same write.
+     */
+    private boolean onlyConfirms;
+
     private boolean askedForCopies;
     private int pauses;
     private @Nullable LocalTick waitingSince;
@@ -131,7 +138,7 @@ final class DefinitionChange {
         } else if (requestId() != null) {
             FormatCheck.requireNewest(read.roster(), "a request id");
         }
-        Order order = isForItsBox()
+        Order order = isForItsBox() && !onlyConfirms
                 ? new Order.Deploy(app, row.offset(), context.uniqueId())
                 : new Order.Define(app.id(), context.uniqueId());
         Orders orders = changes.orders();
@@ -166,10 +173,14 @@ final class DefinitionChange {
         intent = intent == null ? new Intent(kind, keys, request, requestId(), versions) : intent;
         draftedOn = versions;
         versionDrafted = 0;
-        if (outcomeIn(versions).isPresent()
-                || (kind == Kind.CREATE && versions.current().version() > 0)) {
-            ended = isForItsBox() ? versions : null;
-            return isForItsBox() ? after(Futures::done) : Optional.of(List.of());
+        boolean isOver = outcomeIn(versions).isPresent()
+                || (kind == Kind.CREATE && versions.current().version() > 0);
+        if (looksUp && onlyConfirms != isOver) {
+            onlyConfirms = isOver;
+            return after(Futures::done);
+        } else if (isOver) {
+            ended = deploys() ? versions : null;
+            return deploys() ? after(Futures::done) : Optional.of(List.of());
         } else if (kind != Kind.CREATE
                 && !intent.isLastIn(versions)
                 && !conditions().admit(AppDefinitions.tagOf(app, versions))) {
@@ -321,6 +332,8 @@ final class DefinitionChange {
         boolean isPastTheLog = versions.mayHaveForgotten(versionDrafted);
         if (versionDrafted == 0) {
             ended = ended == null ? draftedOn : ended; // The app may have left this slot since.
+        } else if (looksUp && outcomeIn(versions).isPresent()) {
+            onlyConfirms = true;
         } else if (outcomeIn(versions).isPresent() || (!isForItsBox() && isPastTheLog)) {
             ended = versions;
         } else if (isPastTheLog) {
@@ -340,15 +353,14 @@ final class DefinitionChange {
         CompletableFuture<?> tidied = kind != Kind.CREATE
                 ? steerBack(versions.current().constraint())
                 : versions.mayRun() || failed.isEmpty() ? finishCreation() : registry.abandon(app);
-        return tidied.thenCompose(_ -> {
-                    if (failed.isPresent()) {
-                        throw new OperatorException(OperatorException.Kind.FAILED, reportOf(failed.get(), versions));
-                    } else if (kind == Kind.CREATE && outcome.isEmpty()) {
-                        throw taken(app.name());
-                    }
-                    return looksUp && kind == Kind.SET ? confirmWithItsBox() : Futures.done();
-                })
-                .thenApply(_ -> new AppDefinitions.Defined(app, versions));
+        return tidied.thenApply(_ -> {
+            if (failed.isPresent()) {
+                throw new OperatorException(OperatorException.Kind.FAILED, reportOf(failed.get(), versions));
+            } else if (kind == Kind.CREATE && outcome.isEmpty()) {
+                throw taken(app.name());
+            }
+            return new AppDefinitions.Defined(app, versions);
+        });
     }
 
     /** A rival whose own image was missing may have abandoned the app. */
@@ -358,14 +370,6 @@ final class DefinitionChange {
                 throw deleted();
             }
         });
-    }
-
-    /** The bucket has a box's write a moment before that box knows, and meanwhile it may start the version before. */
-    private CompletableFuture<Void> confirmWithItsBox() {
-        var order = new Order.Define(app.id(), context.uniqueId());
-        return registry.read()
-                .thenCompose(read -> changes.orders().give(rowIn(read).slot(), order, Order.USUAL_LIMIT))
-                .thenRun(() -> {});
     }
 
     private String reportOf(Versions.Outcome failed, Versions versions) {

@@ -11,6 +11,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.catalog.AppRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +142,20 @@ class DigestsTest extends DefinedFleet {
         assertThat(refused).isCompletedExceptionally();
         assertThat(!report.isCompletedExceptionally() && !report.join().app().isGone())
                 .isEqualTo(!rival.isCompletedExceptionally());
+    }
+
+    @Test
+    void aCreationThatLosesToARivalFinishesTheAppOnlyOnceItsBoxHasTheDefinition() {
+        world.failUnder("state/");
+        var winner = definitions.create("new", keys("command=v1"));
+        var loser = definitions.create("new", keys("image=shop"));
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.catalog().app("new")).matches(AppRow::isBeingCreated);
+
+        world.failUnder(null);
+        world.await(winner);
+        assertThatThrownBy(() -> world.await(loser)).hasMessageContaining("already");
     }
 
     @Test
