@@ -110,7 +110,11 @@ public final class ClusterMove {
     private CompletableFuture<Result> run(Session fleet, Context from, Context into) {
         return new Proposal(fleet, whole, from, into, to, progress)
                 .begin()
-                .thenCompose(move -> fleet.refreshRoster()
+                // An emptied target has no roster, and the ending says what to do then. The source must still be
+                // frozen.
+                .thenCompose(move -> new Ending(from, into, move)
+                        .hasItsTarget()
+                        .thenCompose(isThere -> isThere ? fleet.refreshRoster() : Futures.done())
                         .thenCompose(_ -> new Transfer(fleet, from, into, move, progress).run())
                         .thenCompose(objects -> new Ending(from, into, move)
                                 .run()

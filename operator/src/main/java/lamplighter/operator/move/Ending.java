@@ -36,17 +36,25 @@ record Ending(Context source, Context target, BucketMove move) {
                         .thenCompose(_ -> store(Cluster.KEY, arrived)));
     }
 
-    private CompletableFuture<Void> requireOurs(Optional<Cluster> top) {
+    /** False once the target has been emptied. */
+    CompletableFuture<Boolean> hasItsTarget() {
+        return clusterIn(target).thenCompose(this::isOurs);
+    }
+
+    private CompletableFuture<Boolean> isOurs(Optional<Cluster> top) {
         return top.map(found -> completedFuture(move.isNamedBy(found)))
-                .orElseGet(() -> Futures.object(target, move.markerKey()).thenApply(Optional::isPresent))
-                .thenAccept(isOurs -> {
-                    if (!isOurs) {
-                        throw new OperatorException(
-                                OperatorException.Kind.UNUSABLE,
-                                "the cluster was moved to %s, which no longer holds it. Unless it has moved on or been restored since, restore a backup into the new bucket"
-                                        .formatted(move.to()));
-                    }
-                });
+                .orElseGet(() -> Futures.object(target, move.markerKey()).thenApply(Optional::isPresent));
+    }
+
+    private CompletableFuture<Void> requireOurs(Optional<Cluster> top) {
+        return isOurs(top).thenAccept(isOurs -> {
+            if (!isOurs) {
+                throw new OperatorException(
+                        OperatorException.Kind.UNUSABLE,
+                        "the cluster was moved to %s, which no longer holds it. Unless it has moved on or been restored since, restore a backup into the new bucket"
+                                .formatted(move.to()));
+            }
+        });
     }
 
     private CompletableFuture<Void> store(String key, Cluster arrived) {
