@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import lamplighter.box.apps.DemoApp;
 import lamplighter.box.apps.GuardedLauncher;
 import lamplighter.box.apps.StateApi;
 import lamplighter.box.apps.TrafficThread;
+import lamplighter.node.HeapKeeper;
 import lamplighter.node.Signals;
 import lamplighter.node.upgrade.Predecessor;
 import lamplighter.node.upgrade.Succession;
@@ -62,7 +64,7 @@ public final class BoxCommand implements Callable<Integer> {
         CompletableFuture<Void> stop = Signals.stopRequested();
         var succession = new Succession(command, options.bucket);
         Predecessor predecessor = succession.predecessor();
-        HeapKeeper.start();
+        HeapKeeper.start(Duration.ofSeconds(5));
 
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);

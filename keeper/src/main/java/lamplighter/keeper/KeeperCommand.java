@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import lamplighter.keeper.bucket.BucketClient;
 import lamplighter.keeper.cache.DiskCache;
 import lamplighter.node.BucketOptions;
+import lamplighter.node.HeapKeeper;
 import lamplighter.node.LogOptions;
 import lamplighter.node.MessagePipe;
 import lamplighter.node.Signals;
@@ -48,6 +50,8 @@ public final class KeeperCommand implements Callable<Integer> {
         }
         log.install(Clock.systemUTC());
         Installation.keepOwnCode();
+        // Every object that passes through is garbage soon after it has been promoted.
+        HeapKeeper.start(Duration.ofMillis(250));
         Events events = (_, message) -> LOG.log(Level.INFO, message);
         var pipe = new MessagePipe<FromKeeper>(0, 1);
         try (var client = new BucketClient(bucket.config())) {

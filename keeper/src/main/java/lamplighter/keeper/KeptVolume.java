@@ -3,6 +3,7 @@ package lamplighter.keeper;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper.Cause;
@@ -32,6 +33,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     /** What an early run may write before it waits for the opening. */
     private static final long MOST_UNOPENED_BYTES = 16 << 20;
+
+    /** What a closed volume has not deleted by then is left to its next owner. */
+    private static final Duration LONGEST_TIDYING = Duration.ofMinutes(1);
 
     private final ToKeeper.Load load;
     private final Loop loop;
@@ -89,6 +93,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     /** From any thread. */
     void submit(ToKeeper.ForVolume order) {
         loop.execute(() -> {
+            if (hasEnded) {
+                return;
+            }
             switch (order) {
                 case ToKeeper.Open open -> loader.open(open);
                 case ToKeeper.Mount mount -> mount(mount);
@@ -302,13 +309,14 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             mounting.close();
         }
         loader.close();
-        loop.stop();
         shelf.close();
-        long mark = 0;
-        if (saver != null) {
-            mark = saver.volume().mark().sequence();
-            saver.volume().close();
+        if (saver != null && cause == Cause.CLOSED) {
+            saver.closeAndTidy(loop::stop);
+            loop.after(LONGEST_TIDYING, loop::stop);
+        } else {
+            loop.stop();
         }
+        long mark = saver == null ? 0 : saver.volume().mark().sequence();
         out.accept(new FromKeeper.Ended(handle, cause, reason, mark));
     }
 

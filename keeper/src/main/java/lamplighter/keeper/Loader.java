@@ -95,8 +95,9 @@ final class Loader {
                 return;
             }
             seen = result instanceof ReadResult.Found(View view) ? view : null;
+            Version found = seen == null ? new Blank() : seen;
             beginOpening();
-            load(seen == null ? new Blank() : seen);
+            load(found);
         });
     }
 
@@ -126,7 +127,7 @@ final class Loader {
                     case Ending ending -> listener.end(ending);
                 }
             });
-            seen = null;
+            seen = null; // Its head may take 2 MiB.
         }
     }
 

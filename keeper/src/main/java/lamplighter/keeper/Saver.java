@@ -15,6 +15,7 @@ import lamplighter.volume.ObjectId;
 import lamplighter.volume.SaveResult;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.Volume;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an opened volume's tree in the bucket: it saves when asked, and otherwise within seconds, and it cleans.
@@ -38,7 +39,7 @@ final class Saver implements Contents, ObjectSink {
     private long wanted;
     private boolean isSaving;
     private boolean isCleaning;
-    private boolean isUpkeepPlanned;
+    private Scheduler.@Nullable Timer upkeep;
 
     /** @param saved told after each save */
     Saver(Volume volume, Loader.Loaded loaded, Scheduler scheduler, Runnable saved) {
@@ -92,10 +93,9 @@ final class Saver implements Contents, ObjectSink {
     }
 
     private void planUpkeep() {
-        if (!isUpkeepPlanned) {
-            isUpkeepPlanned = true;
-            scheduler.after(UNASKED_AFTER, () -> {
-                isUpkeepPlanned = false;
+        if (upkeep == null) {
+            upkeep = scheduler.after(UNASKED_AFTER, () -> {
+                upkeep = null;
                 save(changes());
                 clean();
             });
@@ -126,6 +126,14 @@ final class Saver implements Contents, ObjectSink {
     void rest() {
         effort = Rewrite.Effort.THOROUGH;
         clean();
+    }
+
+    /** After the last save. */
+    void closeAndTidy(Runnable tidied) {
+        if (upkeep != null) {
+            upkeep.cancel();
+        }
+        volume.closeAndTidy(tidied);
     }
 
     /** One step at a time, until there is no more to gain. */

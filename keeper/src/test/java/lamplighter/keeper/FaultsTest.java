@@ -219,7 +219,7 @@ class FaultsTest extends WithMachine {
     /** Leaves that volume closed, with a file of four objects. */
     private String fill(String name) {
         TestVolume volume = machine.open(name).mount();
-        String sum = volume.run("dd if=/dev/urandom of=big bs=1M count=4 iflag=fullblock status=none; " + SUM);
+        String sum = volume.run("head -c 4000000 /dev/urandom >big; " + SUM);
         closeWithNothingCarried(volume);
         return sum;
     }

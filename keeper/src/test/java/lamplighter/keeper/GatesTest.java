@@ -200,6 +200,25 @@ class GatesTest extends WithMachine {
     }
 
     @Test
+    void aVolumeIsLoadedAndMountedWhileItIsBeingOpened() {
+        TestVolume owner = machine.open("shop").mount();
+        owner.run("echo old >a");
+        owner.close();
+        bucket.hold(_ -> true);
+        TestVolume heir = machine.load("shop", 1);
+        heir.send(new ToKeeper.Open(heir.handle, 1, 1));
+        heir.askToMount();
+        heir.status();
+
+        bucket.releaseFirst();
+
+        heir.next(FromKeeper.Mounted.class);
+        assertThat(heir.run("cat a")).isEqualTo("old");
+        bucket.release();
+        heir.next(FromKeeper.Opened.class);
+    }
+
+    @Test
     void anEarlyRunEndsIfTheVolumeChangedAndAStandbyJustLoadsItAgain() throws IOException {
         TestVolume owner = machine.open("shop").mount();
         owner.run("echo old >a");

@@ -93,7 +93,7 @@ class IndexTest {
                         name,
                         folder(names),
                         "name " + random.nextInt(names),
-                        Tree.Renaming.values()[offset % 3]);
+                        List.of(Tree.Renaming.values()).get(offset % 3));
             case 10 -> {
                 if (inode != null) {
                     tree.link(folder(names), "name " + random.nextInt(names), inode);

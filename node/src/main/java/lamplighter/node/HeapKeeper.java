@@ -1,16 +1,14 @@
-package lamplighter.box;
+package lamplighter.node;
 
 import java.time.Duration;
 
 /**
- * Keeps an agent's heap near what is live. The serial collector grows its old generation up to the limit before it
+ * Keeps a process's heap near what is live. The serial collector grows its old generation up to the limit before it
  * collects it, and a warden's listings promote garbage all the time: 25 MB a minute at 3,000 boxes.
  */
-final class HeapKeeper {
-    private static final Duration PERIOD = Duration.ofSeconds(5);
-
+public final class HeapKeeper {
     /** What was live in a burst would otherwise set the mark for good, and the heap would never be given back. */
-    private static final long MOST_PERIODS_BETWEEN = Duration.ofMinutes(5).dividedBy(PERIOD);
+    private static final Duration LONGEST_BETWEEN = Duration.ofMinutes(5);
 
     /** With half of what is live, this covers the 6 MB young generation and keeps a warden inside its first 24 MB. */
     private static final long SLACK_BYTES = 4 << 20;
@@ -19,16 +17,16 @@ final class HeapKeeper {
 
     private HeapKeeper() {}
 
-    /** For as long as the process runs. */
-    static void start() {
-        Thread.ofPlatform().name("heap-keeper").daemon().start(HeapKeeper::run);
+    /** For as long as the process runs, it looks once in each period. */
+    public static void start(Duration period) {
+        Thread.ofPlatform().name("heap-keeper").daemon().start(() -> run(period));
     }
 
-    private static void run() {
+    private static void run(Duration period) {
         try {
             long live = LIVE_AT_START_BYTES;
             while (true) {
-                awaitGarbage(live);
+                awaitGarbage(live, period);
                 System.gc();
                 live = used();
             }
@@ -37,9 +35,9 @@ final class HeapKeeper {
         }
     }
 
-    private static void awaitGarbage(long live) throws InterruptedException {
-        for (int i = 0; i < MOST_PERIODS_BETWEEN; i++) {
-            Thread.sleep(PERIOD);
+    private static void awaitGarbage(long live, Duration period) throws InterruptedException {
+        for (long left = LONGEST_BETWEEN.dividedBy(period); left > 0; left--) {
+            Thread.sleep(period);
             if (used() > live + live / 2 + SLACK_BYTES) {
                 return;
             }
