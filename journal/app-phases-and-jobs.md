@@ -46,3 +46,16 @@ not known to listen. And two failed starts sent an app to another box, which wou
 the box could not start still does, and is no try (G67).
 
 **The upgrade.** An agent hands over each app's phase, wants and job, and each schedule's next time, which ends [G632](bugs/G632-upgrade-repeats-a-finished-job.md).
+A real box of 0.6.1 was upgraded 3 s into a job of 22 s. The job ran once, to its end, and an always-on neighbour did not restart.
+
+## What was seen
+
+| case | 0.6.1 | now |
+|---|---|---|
+| A job of 40 s, watched for 130 s | Begun 4 or 5 times, and never finished | Begun once, and finished |
+| A job that exits with status 1, watched for 180 s | 13 runs | 3 runs, at 0, 11 and 32 s |
+
+Seeds 7,200,001 to 7,201,200 had 726 jobs, and kept every promise. `JobsHold` finds an heir that ignores the stored result within seven seeds.
+
+A server's one extra write changed the course of seed 334, where `DefinitionsHold` then failed. The checker had missed a run that began between a deploy's order and
+the box's hearing of it. That allowance went with the take-backs.
