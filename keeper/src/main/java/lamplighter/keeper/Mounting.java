@@ -11,6 +11,7 @@ import lamplighter.keeper.fuse.Session;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.tree.Errno;
 import lamplighter.keeper.tree.Piece;
+import lamplighter.keeper.tree.Quota;
 import lamplighter.keeper.tree.Refusal;
 import lamplighter.keeper.tree.Tree;
 import lamplighter.volume.ObjectId;
@@ -51,6 +52,11 @@ final class Mounting implements Backing {
     }
 
     void start() {
+        if (!order.quota().isWithin(Quota.MOST)) {
+            host.refuse("a volume holds at most %d GiB and %d files"
+                    .formatted(Quota.MOST.bytes() >> 30, Quota.MOST.files()));
+            return;
+        }
         tree.setQuota(order.quota());
         tree.progress().setLazy(order.lazy().stream().map(Seeding::asBytes).toList());
         loaded.hot().newRun();

@@ -117,9 +117,37 @@ class FoldersTest extends WithMachine {
         again.quota = new Quota(3 << 20, 20);
         assertThat(again.mount().run("cmp kept room; head -c 6 sparse; echo; sha1sum kept"))
                 .isEqualTo("mapped\n" + sum);
-        again.run("! echo x >>kept; rm fill");
-        Machine.await("the kernel has let go of it", () -> again.status().bytes() < 3 << 20);
-        again.run("echo x >>kept");
+        again.run("! echo x >>kept; rm fill; echo x >>kept");
+    }
+
+    /** The kernel may deliver the next call before it says that the deleted file is no longer in use. */
+    @Test
+    void spaceThatWasJustFreedCanBeUsedAtOnce() {
+        TestVolume volume = machine.open("shop");
+        volume.quota = new Quota(4096, 100);
+
+        volume.mount().run("""
+                python3 -c "
+                import os
+                kept = os.open('kept', os.O_CREAT | os.O_RDWR)
+                for _ in range(2000):
+                    gone = os.open('gone', os.O_CREAT | os.O_RDWR)
+                    os.write(gone, bytes(4096))
+                    os.close(gone)
+                    os.unlink('gone')
+                    os.pwrite(kept, bytes(4096), 0)
+                    os.ftruncate(kept, 0)"
+                """);
+    }
+
+    @Test
+    void aQuotaBeyondWhatAnIndexCanHoldIsRefused() {
+        TestVolume volume = machine.open("shop");
+        volume.quota = new Quota(Long.MAX_VALUE, 100);
+
+        volume.askToMount();
+
+        assertThat(volume.next(FromKeeper.NotMounted.class).reason()).contains("256 GiB");
     }
 
     @Test

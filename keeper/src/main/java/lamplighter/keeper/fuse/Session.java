@@ -7,6 +7,7 @@ import java.util.List;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.loop.Syscalls;
+import lamplighter.keeper.tree.Errno;
 import lamplighter.keeper.tree.Piece;
 import lamplighter.keeper.tree.Refusal;
 import lamplighter.keeper.tree.RegularFile;
@@ -26,6 +27,9 @@ public final class Session implements Loop.Source {
     /** More than the kernel has queued for an app that has exited, and an end if one still runs. */
     private static final int MOST_LAST_REQUESTS = 256;
 
+    /** The kernel lets at most eight requests overtake a waiting {@code FORGET}. */
+    private static final int MOST_SERVED_FIRST = 16;
+
     private static final int HEADER = 16;
     private static final int ENOENT = 2;
     private static final int ENODEV = 19;
@@ -38,6 +42,7 @@ public final class Session implements Loop.Source {
     private final Requests requests;
     private final ReadAhead readAhead;
     private int waitingReads;
+    private int mayServeFirst;
     private boolean isClosed;
 
     /** Mounts the tree on a folder of the mount namespace, which is named by a file such as {@code /proc/PID/ns/mnt}. */
@@ -58,6 +63,7 @@ public final class Session implements Loop.Source {
 
     @Override
     public void ready() {
+        mayServeFirst = MOST_SERVED_FIRST;
         if (serveOne() == Outcome.GONE) {
             backing.unmounted();
         }
@@ -110,11 +116,27 @@ public final class Session implements Loop.Source {
             }
             // As on a disk, a signal ends no call.
             case Requests.INTERRUPT -> {}
-            default -> answer(in);
+            default -> {
+                if (!answer(in, false)) {
+                    serveQueuedFirst();
+                    answer(in, true);
+                }
+            }
         }
     }
 
-    private void answer(ByteBuffer in) {
+    /** A deleted file's space is free once the kernel has forgotten the file, and word of that may be behind this call in the queue. */
+    private void serveQueuedFirst() {
+        while (mayServeFirst > 0 && !isClosed) {
+            mayServeFirst--;
+            if (serveOne() != Outcome.SERVED) {
+                return;
+            }
+        }
+    }
+
+    /** False if the call lacks space and may be tried again. */
+    private boolean answer(ByteBuffer in, boolean isLastTry) {
         long unique = Requests.unique(in);
         try (var reply = Buffer.borrow()) {
             ByteBuffer out = reply.bytes().position(HEADER);
@@ -122,14 +144,18 @@ public final class Session implements Loop.Source {
                 if (Requests.operation(in) != Requests.READ) {
                     requests.answer(in, out);
                 } else if (!read(in, out)) {
-                    return;
+                    return true;
                 }
                 backing.changed();
                 send(reply, unique, 0);
             } catch (Refusal refusal) {
+                if (refusal.errno() == Errno.ENOSPC && !isLastTry) {
+                    return false;
+                }
                 out.position(HEADER);
                 send(reply, unique, refusal.errno().number());
             }
+            return true;
         }
     }
 

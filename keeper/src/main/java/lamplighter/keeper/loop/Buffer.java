@@ -6,8 +6,8 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 
 /**
- * Native memory for one request or reply. All volumes borrow from one pool, so an idle volume holds none, and there are never more than
- * three for each that is busy. A buffer comes with another volume's bytes in it: send only what was written since.
+ * Native memory for one request or reply. All volumes borrow from one pool, so an idle volume holds none, and a busy one
+ * usually two or three. A buffer comes with another volume's bytes in it: send only what was written since.
  */
 public final class Buffer implements AutoCloseable {
     /** The longest read or write of a file. */

@@ -1,8 +1,5 @@
 package lamplighter.keeper.tree;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,7 +15,7 @@ final class Changes {
     final Set<Inode> inodes = new LinkedHashSet<>();
 
     /** For indexed files. */
-    final Map<RegularFile, RangeSet<Long>> ranges = new LinkedHashMap<>();
+    final FileRanges ranges = new FileRanges();
 
     /** For indexed folders: the names that have changed, and whether the layers have each. */
     final Map<Folder, Map<String, Boolean>> names = new LinkedHashMap<>();
@@ -41,7 +38,7 @@ final class Changes {
     void markRange(RegularFile file, long from, long to) {
         inodes.add(file);
         if (file.isIndexed) {
-            ranges.computeIfAbsent(file, _ -> TreeRangeSet.create()).add(Range.closedOpen(from, to));
+            ranges.add(file, from, to);
         }
     }
 

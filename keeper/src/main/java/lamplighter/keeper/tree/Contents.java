@@ -1,14 +1,10 @@
 package lamplighter.keeper.tree;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The bytes of a tree's files. A write is appended to one buffer of <i>fresh</i> bytes. What is still live there is later copied into
@@ -25,7 +21,7 @@ final class Contents {
     private int freshLive;
 
     /** Every fresh extent lies in these. */
-    private Map<RegularFile, RangeSet<Long>> freshRanges = new LinkedHashMap<>();
+    private FileRanges freshRanges = new FileRanges();
 
     Contents(Tree tree) {
         this.tree = tree;
@@ -56,7 +52,7 @@ final class Contents {
             fresh = Arrays.copyOf(fresh, wanted);
         }
         data.get(fresh, freshUsed, length);
-        freshRanges.computeIfAbsent(file, _ -> TreeRangeSet.create()).add(Range.closedOpen(offset, offset + length));
+        freshRanges.add(file, offset, offset + length);
         freshUsed += length;
         return Span.of(Packs.FRESH, freshUsed - length, length);
     }
@@ -134,11 +130,11 @@ final class Contents {
         byte[] from = fresh;
         var gathered = ByteBuffer.allocate(freshLive);
         int handle = intoPack ? packs.seal(gathered.array()).handle : Packs.FRESH;
-        Map<RegularFile, RangeSet<Long>> ranges = freshRanges;
-        freshRanges = new LinkedHashMap<>();
-        ranges.forEach((file, set) -> {
+        FileRanges ranges = freshRanges;
+        freshRanges = new FileRanges();
+        ranges.files().forEach(file -> {
             var moved = new ExtentList();
-            for (Range<Long> range : set.asRanges()) {
+            for (Range<Long> range : ranges.of(file)) {
                 file.extents.visit(range.lowerEndpoint(), range.upperEndpoint(), (start, span) -> {
                     if (Span.handle(span) == Packs.FRESH) {
                         moved.add(start, Span.of(handle, gathered.position(), Span.length(span)));
@@ -149,9 +145,7 @@ final class Contents {
             moved.forEach((start, span) -> {
                 replace(file, start, start + Span.length(span), ExtentList.of(start, span));
                 if (!intoPack) {
-                    freshRanges
-                            .computeIfAbsent(file, _ -> TreeRangeSet.create())
-                            .add(Range.closedOpen(start, start + Span.length(span)));
+                    freshRanges.add(file, start, start + Span.length(span));
                 }
             });
         });

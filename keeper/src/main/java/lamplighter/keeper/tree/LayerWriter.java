@@ -3,7 +3,6 @@ package lamplighter.keeper.tree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -97,11 +96,7 @@ final class LayerWriter {
     }
 
     private Set<Range<Long>> rangesOf(RegularFile file) {
-        if (isWhole || !file.isIndexed) {
-            return WHOLE_FILE;
-        }
-        RangeSet<Long> changed = tree.changes.ranges.get(file);
-        return changed == null ? Set.of() : changed.asRanges();
+        return isWhole || !file.isIndexed ? WHOLE_FILE : tree.changes.ranges.of(file);
     }
 
     private void range(RegularFile file, long from, long to) {

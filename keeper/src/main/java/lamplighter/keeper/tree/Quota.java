@@ -7,14 +7,15 @@ package lamplighter.keeper.tree;
  * @param files of any kind. Each further name of a file counts too.
  */
 public record Quota(long bytes, int files) {
-    public Quota {
-        if (bytes <= 0 || files <= 0) {
-            throw new IllegalArgumentException("a volume's quota must be above zero");
-        }
+    /** Beyond these, packs or inodes could outnumber what an index can name. */
+    public static final Quota MOST = new Quota(256L << 30, 2_000_000);
+
+    public boolean isWithin(Quota other) {
+        return bytes <= other.bytes && files <= other.files;
     }
 
     /** The keeper's memory for the tree. It allows every file a long name, and every KiB of data an extent of its own. */
     long memory() {
-        return 1024L * files + bytes / 1024 * Extents.BYTES_EACH;
+        return 512L * files + (1 << 16) + bytes / 1024 * Extents.BYTES_EACH;
     }
 }

@@ -247,6 +247,20 @@ class IndexTest {
     }
 
     @Test
+    void moreScatteredWritesThanAreTrackedOneByOneAreAllSaved() throws Refusal, Damage {
+        RegularFile file = stored.create("a");
+        for (int round = 1; round <= 2; round++) {
+            for (int i = 0; i < 50_000; i++) {
+                stored.write(file, 4L * i + 2 * round, new byte[] {(byte) round});
+            }
+            assertThat(stored.tree.changes.ranges.of(file)).hasSizeLessThan(33_000);
+            Tree again = stored.read(stored.index.cut(stored)).tree();
+            assertThat(stored.content(again, (RegularFile) again.root().child("a")))
+                    .isEqualTo(stored.content(stored.tree, file));
+        }
+    }
+
+    @Test
     void cleaningMergesSmallPacks() throws Refusal {
         RegularFile log = stored.create("log");
         for (int i = 0; i < 40; i++) {
