@@ -1,4 +1,4 @@
-"""Measures a volume through the keeper that ships, with SQLite as the app and the store at its reference profile, over TLS.
+"""Measures a volume through the keeper, with SQLite as the app and the store at its reference profile, over TLS.
 
 python3 -m bench.volumes [--writes 1000] [--sizes 10 1024] [--only lone|crowd|cold|stored]
 
@@ -22,9 +22,9 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -106,27 +106,39 @@ class Volume:
         self.news: queue.Queue[tuple[str, dict[str, Any]]] = queue.Queue()
         self.saved, self.saving, self.writing = -1, threading.Condition(), threading.Lock()
         site.volumes[self.handle] = self
-        counters, self.root = site.folder / f"counters{self.handle}", site.folder / f"mount{self.handle}"
-        self.root.mkdir()
+        counters = site.folder / f"counters{self.handle}"
         site.send("Load", handle=self.handle, volume=name, floor=0, counters=str(counters))
         site.send("Open", handle=self.handle, generation=self.handle, floor=0)
-        site.send(
-            "Mount",
-            handle=self.handle,
-            namespace=f"/proc/{os.getpid()}/ns/mnt",
-            path=str(self.root),
-            ids={"first": 0, "count": 65536},
-            folders=[{"path": "/data"}],
-            user={"uid": 0, "gid": 0},
-            quota={"bytes": 10 << 30, "files": 100_000},
-            lazy=[],
-        )
-        self._wait_for("Mounted")
+        self.root = self.mount()
         with counters.open("rb") as file:
             self.counters = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
         self.database = sqlite3.connect(self.root / "data/db", isolation_level=None, check_same_thread=False)
         self.database.execute("pragma journal_mode=wal")
         self.database.execute("create table if not exists records (id integer primary key, body)")
+
+    def mount(self) -> Path:
+        """On a new folder, which it returns."""
+        root = Path(tempfile.mkdtemp(dir=self.site.folder))
+        self.site.send(
+            "Mount",
+            handle=self.handle,
+            namespace=f"/proc/{os.getpid()}/ns/mnt",
+            path=str(root),
+            ids={"first": 0, "count": 65536},
+            folders=[{"path": "/data"}],
+            user={"uid": 0, "gid": 0},
+            quota={"bytes": 10 << 30, "files": 110_000},
+            lazy=[],
+        )
+        self._wait_for("Mounted")
+        return root
+
+    def unmount(self) -> None:
+        """It stays open."""
+        self.database.close()
+        self.site.send("Unmount", handle=self.handle)
+        self._wait_for("Unmounted")
+        subprocess.run(["umount", "--lazy", self.root], check=True)
 
     def hear(self, kind: str, news: dict[str, Any]) -> None:
         """Takes a message from the keeper."""
@@ -142,6 +154,10 @@ class Volume:
         with self.writing:
             self.database.execute(statement, values)
             (written,) = struct.unpack_from("q", self.counters)
+        self.await_saved(written)
+
+    def await_saved(self, written: int) -> None:
+        """Holds as a gate would."""
         self.site.send("Save", handle=self.handle, changes=written)
         with self.saving:
             if not self.saving.wait_for(lambda: self.saved >= written, timeout=120):
@@ -241,13 +257,9 @@ def measure_stored(site: Site) -> None:
     print(f"stored over live bytes: up to {max(ratios):.2f} while it is rewritten, {at_rest:.2f} after 30 s of rest")
 
 
-def main() -> None:
-    """Prints one line for each figure."""
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--writes", type=int, default=1000)
-    parser.add_argument("--sizes", type=int, nargs="+", default=[10, 1024], help="of the cold volumes, in MB")
-    parser.add_argument("--only", choices=["lone", "crowd", "cold", "stored"])
-    flags = parser.parse_args()
+@contextmanager
+def isolated_site() -> Iterator[Site]:
+    """First starts this script again, in network and mount namespaces of its own."""
     isolate()
     if "OWN_MOUNTS" not in os.environ:
         os.execvpe(
@@ -258,6 +270,17 @@ def main() -> None:
         closing(Fleet(Path(folder, "out"), TOKEN)) as fleet,
         closing(Site(fleet, Path(folder))) as site,
     ):
+        yield site
+
+
+def main() -> None:
+    """Prints one line for each figure."""
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--writes", type=int, default=1000)
+    parser.add_argument("--sizes", type=int, nargs="+", default=[10, 1024], help="of the cold volumes, in MB")
+    parser.add_argument("--only", choices=["lone", "crowd", "cold", "stored"])
+    flags = parser.parse_args()
+    with isolated_site() as site:
         if flags.only in (None, "lone"):
             measure_writes(site, 1, flags.writes)
         if flags.only in (None, "crowd"):
