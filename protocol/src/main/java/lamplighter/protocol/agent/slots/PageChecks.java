@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Scope;
@@ -89,9 +88,9 @@ final class PageChecks {
         var reads = new Scope(context);
         var repairs = new ArrayList<CompletableFuture<?>>();
         var inTime = new CompletableFuture<Boolean>();
-        var lastRead = new AtomicReference<>(LocalTick.LONG_AGO);
+        LocalTick[] lastRead = {LocalTick.LONG_AGO};
         // One read that never ends must not keep a slot on an unwell box.
-        BooleanSupplier goesOn = () -> hasTime.getAsBoolean() && !context.elapsed(lastRead.get(), LONGEST_READING);
+        BooleanSupplier goesOn = () -> hasTime.getAsBoolean() && !context.elapsed(lastRead[0], LONGEST_READING);
         reads.context()
                 .at(
                         deadline,
@@ -106,7 +105,7 @@ final class PageChecks {
                 keys,
                 PAGES_AT_ONCE,
                 key -> StatePage.fetch(reads.context(), key).thenCompose(page -> {
-                    lastRead.set(context.now());
+                    lastRead[0] = context.now();
                     if (page.isPresent()) {
                         return Futures.done();
                     }
