@@ -20,7 +20,7 @@ The price is that `Termination` is no shorter.
 
 | part | saves |
 |---|---|
-| Nothing is sent beneath a handler until the timeout | The six scripts of `SLOW_WRAPPERS` |
+| Nothing is sent beneath a handler until the timeout | Five of the six scripts of `SLOW_WRAPPERS`, which the earlier rule lost |
 | A script that exits before its apps keeps that time | `trap 'kill $p' TERM; app & wait`, which Docker kills |
 | A parent that reads its child at any descriptor waits for it, or has its pipe held | Launchers with `Popen(stdout=PIPE)`, `x=$(app)` and FIFOs ([G627](bugs/G627-launcher-that-reads-its-app-dies-first.md)) |
 | A process that does not take the `STOPSIGNAL` gets SIGTERM | An app that followed 0.6.1's manual, on a base image that names SIGQUIT for its nginx |
