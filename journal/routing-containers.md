@@ -55,3 +55,34 @@ closes can leave. So whoever clears a dead guard's flows connects again from eac
 One count of 4,096 for each container was there before. With routing, flows also use the machine's ports and its table of connections, which the agent's calls to the bucket need. So there is a bound for the box,
 with a reserve for each container. The kernel keeps a closed flow for two minutes and does not count it, so at 2,000 a second one app would have filled the default table of 262,144. Containers' closed flows
 are kept for 3 s. Bandwidth is still not shared out.
+
+## What it costs
+
+The commits before and after 6d39ff26, in turn, with a busybox server as the app. Other work kept the machine's load between 30 and 100 on 32 cores, so only the CPU figures
+and the comparisons within a row mean anything.
+
+| | before | after |
+|---|---|---|
+| A wake that finds a spare sandbox, p50 of 100 and of 150 | 58 and 82 ms | 59 and 81 ms |
+| The last of 12 wakes at once, which wait for new sandboxes, p50 of 10 | 261 and 398 ms | 203 and 348 ms |
+| CPU of the guard and its children, for each start | 47 and 51 ms | 30 and 29 ms |
+| A download from one link away, 0.6.1 against the new | 5.5 Gbit/s | 21 Gbit/s |
+
+The CPU is saved by making links through netlink, where the guard forked `ip`. Each run's end now lists its closing sockets, which did not show in a deploy's time.
+
+## What went wrong on the way
+
+- The guard wakes sockets that [backed off during a freeze](bugs/G512-outage-restarts-a-sending-app.md), and found them in the machine's list. A container's are not in that list, and it had been the uplink's that
+  mattered. `LateDataTest.likewiseFromANetworkNamespaceOfItsOwn` failed until the guard pushed every socket after a freeze.
+- In a namespace with only loopback, Netty warned at each command that it found no MAC address. The launcher now gives it one.
+
+## Tests that changed
+
+| before | now |
+|---|---|
+| `ContainerIsolationIT` demanded that the machine's links and rules stay as they were. | It demands that the machine cannot connect to a container. `RouterIT` and `NetworkLeftoversIT` demand that a box leaves none of its own behind. |
+| It killed slirp4netns, and awaited another. | It removes the uplink, and awaits another. |
+| `LateWritesIT` was expected to fail on a slow reader's data when a box stops. | See [G585](bugs/G585-box-stop-drops-a-containers-data.md). |
+| The script `closed-udp-sockets-cut-neighbours-off` prints slirp4netns's CPU, and cannot run without it. | It was run with only that line made optional. `RouterIT.greedyContainersHaveBoundsAndTheirNeighbourKeepsItsShare` is the project's own. |
+
+Docker itself, firewalld and kernels other than 7.3 were not tried: `RouterIT` sets iptables' policy as Docker does.
