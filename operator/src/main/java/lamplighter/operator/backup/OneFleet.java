@@ -3,15 +3,19 @@ package lamplighter.operator.backup;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restore from making a second fleet whose apps can act. A restore fences only the boxes of its own bucket. So in any other
@@ -32,7 +36,11 @@ final class OneFleet {
     private final BucketAddress target;
     private final Buckets buckets;
     private final Purpose purpose;
-    private boolean restsOnProof;
+
+    /** Where the fleet that must stop was last known to be, and its id there. Null if there is none, or nothing can be learnt of it. */
+    private @Nullable BucketAddress rival;
+
+    private @Nullable String rivalsId;
 
     OneFleet(Manifest.Fleet backup, BucketAddress target, Buckets buckets, Purpose purpose) {
         this.backup = backup;
@@ -45,67 +53,93 @@ final class OneFleet {
         return purpose == Purpose.REHEARSAL;
     }
 
-    /** Comes before the target is touched, so that a refusal changes nothing there. */
+    /** Comes before anything is touched, so that most refusals change nothing. */
     CompletableFuture<Void> check(Context context) {
-        return Session.once(
-                        context,
-                        session -> Futures.decoded(session.context(), Cluster.KEY, Cluster.class)
-                                .thenCombine(
-                                        session.refreshRoster(), (cluster, _) -> isInPlace(cluster, session.rosters())))
-                .thenCompose(inPlace -> inPlace || isRehearsal() ? Futures.done() : stopOrigin(context));
+        return Session.once(context, this::findRival).thenCompose(_ -> stopRival(context, false));
     }
 
-    /** Comes once a lease has passed. A box of the backup's fleet that had yet to read its halt has stopped by then, or still beats. */
+    /** Comes after every other refusal, since it halts the backup's fleet. */
     CompletableFuture<Void> confirm(Context context) {
-        return restsOnProof ? stopOrigin(context) : Futures.done();
+        return stopRival(context, true);
     }
 
-    /** Whether the backup's fleet is the one that a restore here fences. Fails if the target is not fit for the purpose. */
-    private boolean isInPlace(Optional<Cluster> cluster, RosterFollower rosters) {
-        RosterHead head = rosters.head();
+    private CompletableFuture<Void> findRival(Session session) {
+        Context here = session.context();
+        return session.refreshRoster()
+                .thenCompose(_ -> Futures.decoded(here, Cluster.KEY, Cluster.class)
+                        .thenAcceptBoth(
+                                isEmpty(here), (cluster, isEmpty) -> checkFit(cluster, isEmpty, session.rosters())))
+                .thenCompose(_ -> Futures.object(here, Successor.KEY))
+                .thenAccept(successor -> {
+                    RosterHead head = session.rosters().head();
+                    boolean isInPlace = target.equals(backup.origin())
+                            || (head != null
+                                    && head.cluster().equals(backup.cluster())
+                                    && !session.rosters().isCopy());
+                    if (isRehearsal()) {
+                        return;
+                    } else if (isInPlace) {
+                        rival = head == null
+                                ? null
+                                : Successor.in(successor, head).orElse(null);
+                    } else if (backup.origin() != null) {
+                        rival = backup.origin();
+                        rivalsId = backup.cluster();
+                    } else if (purpose != Purpose.SOURCE_IS_GONE) {
+                        throw refusal("the backup does not say which bucket it is from, so its fleet may still run."
+                                + CHOICES);
+                    }
+                });
+    }
+
+    /** A fleet serves on without any one of its objects. */
+    private static CompletableFuture<Boolean> isEmpty(Context here) {
+        return Stream.of(Cluster.KEY, RosterHead.KEY, Beat.PREFIX, CatalogHead.KEY)
+                .map(prefix -> Futures.list(here, prefix)
+                        .thenApply(listing -> listing.entries().isEmpty()))
+                .reduce(
+                        CompletableFuture.completedFuture(true),
+                        (one, other) -> one.thenCombine(other, Boolean::logicalAnd));
+    }
+
+    private void checkFit(Optional<Cluster> cluster, boolean isEmpty, RosterFollower rosters) {
         boolean holdsARehearsal = cluster.filter(Cluster::rehearsal).isPresent()
                 || rosters.roster().settings().rehearsal();
-        boolean isOwnBucket = target.equals(backup.origin());
         boolean isOfARehearsal = backup.choices().settings().rehearsal();
         if (holdsARehearsal && !isRehearsal()) {
             throw refusal("this bucket holds a rehearsal. Add --rehearsal, or use an empty bucket");
-        } else if (isRehearsal() && !holdsARehearsal && (cluster.isPresent() || (isOwnBucket && !isOfARehearsal))) {
+        } else if (isRehearsal()
+                && !holdsARehearsal
+                && (!isEmpty || (target.equals(backup.origin()) && !isOfARehearsal))) {
             throw refusal("a rehearsal needs an empty bucket of its own, with no 'init'");
         } else if (isOfARehearsal && purpose == Purpose.UNSTATED) {
             throw refusal("this is a backup of a rehearsal, whose real fleet may still run." + CHOICES);
         }
-        return isOwnBucket || (head != null && head.cluster().equals(backup.cluster()) && !rosters.isCopy());
     }
 
-    private CompletableFuture<Void> stopOrigin(Context context) {
-        BucketAddress address = backup.origin();
-        boolean hasWord = purpose == Purpose.SOURCE_IS_GONE;
-        if (address == null) {
-            return hasWord
-                    ? Futures.done()
-                    : CompletableFuture.failedFuture(refusal(
-                            "the backup does not say which bucket it is from, so its fleet may still run." + CHOICES));
+    private CompletableFuture<Void> stopRival(Context context, boolean halts) {
+        if (rival == null) {
+            return Futures.done();
         }
-        return new Origin(address, backup.cluster(), buckets)
-                .stop(target, context, hasWord ? PATIENCE_IF_GONE : PATIENCE)
+        boolean hasWord = purpose == Purpose.SOURCE_IS_GONE;
+        return new Origin(target, buckets, context, hasWord ? PATIENCE_IF_GONE : PATIENCE, halts)
+                .stop(rival, rivalsId)
                 .thenAccept(standing -> {
-                    switch (standing) {
-                        case Origin.Stopped _ -> restsOnProof = true;
-                        case Origin.Running(boolean triedToMoveHere) ->
+                    if (standing instanceof Origin.Running(BucketAddress at, boolean triedToMoveHere)) {
+                        throw refusal(
+                                triedToMoveHere
+                                        ? "the backup's fleet still runs in %s, since its move to this bucket did not happen. Repeat 'lamplighter cluster move' with %s, or stop its boxes first"
+                                                .formatted(at, at.flags())
+                                        : "the backup's fleet still runs in %s. Stop its boxes first, or add --rehearsal for a copy whose apps reach nothing"
+                                                .formatted(at));
+                    } else if (standing instanceof Origin.Unknown(BucketAddress at, String why)) {
+                        if (!hasWord) {
                             throw refusal(
-                                    triedToMoveHere
-                                            ? "the backup's fleet still runs in %s, since its move to this bucket did not happen. Repeat 'lamplighter cluster move' with %s, or stop its boxes first"
-                                                    .formatted(address, address.flags())
-                                            : "the backup's fleet still runs in %s. Stop its boxes first, or add --rehearsal for a copy whose apps reach nothing"
-                                                    .formatted(address));
-                        case Origin.Unknown(String why) -> {
-                            if (!hasWord) {
-                                throw refusal(
-                                        "the backup's fleet may still run, and %s cannot show that it has stopped (%s)."
-                                                        .formatted(address, why)
-                                                + CHOICES);
-                            }
+                                    "the backup's fleet may still run, and %s cannot show that it has stopped (%s)."
+                                                    .formatted(at, why)
+                                            + CHOICES);
                         }
+                        rival = null;
                     }
                 });
     }

@@ -44,6 +44,10 @@ final class Halt {
                 || RESTORING.equals(step.change().halt());
     }
 
+    static boolean isOn(RosterHead head) {
+        return says(head, FENCING) || head.steps().stream().anyMatch(Halt::isClaim);
+    }
+
     /** A roster that is missing or corrupt admits nobody as it is. */
     CompletableFuture<Void> impose() {
         return Futures.object(context, RosterHead.KEY).thenCompose(found -> {
@@ -53,7 +57,7 @@ final class Halt {
                 Meanwhile.checkNotRecovered(
                         context.sender(), head.floor(), found.get().now());
             }
-            if (head == null || says(head, FENCING) || head.steps().stream().anyMatch(Halt::isClaim)) {
+            if (head == null || isOn(head)) {
                 halted = head;
                 return Futures.done();
             }

@@ -92,6 +92,11 @@ public final class Recovery {
                 context, session -> new Recovery(session, Optional.of(replacement), 0, progress).run(policy));
     }
 
+    /** Whether one has halted this roster, and has yet to restart the fleet. */
+    public static boolean isUnderWay(RosterHead head) {
+        return Halt.isOn(head);
+    }
+
     /** Call it once the operator has been told of the result. Until then, later recoveries repeat its losses. */
     public static CompletableFuture<Void> reported(Context context, Result result) {
         return result.losses().isEmpty()
@@ -108,9 +113,9 @@ public final class Recovery {
                 .thenCompose(_ -> noneCutOff ? Futures.done() : riders.readSigns())
                 .thenCompose(_ -> halt.impose())
                 .thenCompose(_ -> fence.barAndWait())
+                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.weighEvidence(halt.written()))
                 .thenCompose(
                         _ -> replacement.map(backup -> backup.confirm(context)).orElse(Futures.done()))
-                .thenCompose(_ -> noneCutOff ? Futures.done() : riders.weighEvidence(halt.written()))
                 .thenCompose(_ -> findOrWriteCluster())
                 // Without the cluster object, the roster could not be read until now.
                 .thenCompose(_ -> noneCutOff ? session.refreshRoster() : riders.readSigns())

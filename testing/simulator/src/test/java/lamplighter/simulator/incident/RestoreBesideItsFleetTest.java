@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import lamplighter.apps.RunTenure;
 import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.recovery.RiderPolicy;
@@ -90,6 +91,63 @@ class RestoreBesideItsFleetTest extends Incident {
         boxes.forEach(Machine::start);
 
         assertThat(runsThatCommitOnceNodesStartInTheTarget()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://third", VirtualStore.FIRST_BUCKET})
+    void aSecondRestoreFindsTheFleetThatTheFirstMade(String next) {
+        backUpAFleet();
+        fleet.store().whereabouts().add("s3://third", Set.of());
+        fleet.boxes().forEach(Machine::powerOff);
+        runFor(25);
+        assertThat(restoreInto(TARGET).succeeded()).isTrue();
+        assertThat(runsThatCommitOnceNodesStartInTheTarget()).isOne();
+
+        assertThat(restoreInto(next).wasRefusedWith("still runs in " + TARGET)).isTrue();
+
+        fleet.boxes().forEach(Machine::powerOff);
+        runFor(25);
+        assertThat(restoreInto(next).succeeded()).isTrue();
+    }
+
+    @Test
+    void aRestoreFindsAFleetThatHasMovedSinceTheBackup() {
+        backUpAFleet();
+        fleet.store().whereabouts().add("s3://third", Set.of());
+        complete(fleet.operator().moveCluster(VirtualStore.FIRST_BUCKET, TARGET));
+
+        assertThat(restoreInto("s3://third").wasRefusedWith("still runs in " + TARGET))
+                .isTrue();
+    }
+
+    @Test
+    void aRestoreThatIsRefusedForRidesLeavesTheSourceFreeToComeBack() {
+        backUpAFleet();
+        fleet.boxes().forEach(Machine::powerOff);
+        runFor(120);
+        Command restore = fleet.operator().restoreOnce(backup, RiderPolicy.USUAL);
+        restore.setBucket(TARGET);
+        runUntil(restore::isOver);
+        assertThat(restore.wasRefusedWith("--none-cut-off")).isTrue();
+
+        fleet.boxes().forEach(Machine::start);
+        runFor(60);
+
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void aFleetThatHasLostItsClusterObjectIsNoEmptyBucket() {
+        backUpAFleet();
+        fleet.boxes().forEach(Machine::powerOff);
+        runFor(25);
+        assertThat(restoreInto(TARGET).succeeded()).isTrue();
+        var objects = new TreeMap<>(target.backup());
+        objects.remove("cluster");
+        target.restore(objects);
+
+        assertThat(restoreInto(TARGET, Purpose.REHEARSAL).wasRefusedWith("empty bucket"))
+                .isTrue();
     }
 
     @Test
