@@ -228,7 +228,7 @@ class LateDataTest {
                 .inside(ServerSocketChannel::open)
                 .socket();
         database.setReceiveBufferSize(4096);
-        database.bind(new InetSocketAddress("127.0.0.1", 5432));
+        database.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 5432));
         Files.createFile(folder.resolve("listening"));
         busy = database.accept();
         eventually("it has written", () -> fixture.lines("written").contains("" + WRITTEN));
