@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.budget.Budget;
 import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.cluster.Timings;
 import org.junit.jupiter.api.Test;
 
 class SlotCatalogTest {
@@ -15,7 +19,8 @@ class SlotCatalogTest {
     void slotsThatAskTogetherReadEachPageOnce() {
         var cluster = new TestCluster(1, SLOTS);
         cluster.add(TestCluster.numbered("a", 2000));
-        var catalog = new SlotCatalog(cluster.world.context("heir"));
+        Context heir = cluster.world.context("heir");
+        var catalog = new SlotCatalog(heir, new Budget(heir, () -> new Timings(Settings.DEFAULT, 1), () -> true));
         cluster.world.takeCalls();
 
         var answers = IntStream.range(0, SLOTS).mapToObj(catalog::read).toList();

@@ -120,7 +120,7 @@ final class HeldApp implements AppTenure {
             } else if (state instanceof State.Known known
                     && known.bytes() == null
                     && known.definition().version() == 0) {
-                holding.members().check(app.id(), state, answer);
+                holding.members().check(app.id(), () -> holding.binding().fences(), state, answer);
             } else {
                 answer.accept(state);
             }

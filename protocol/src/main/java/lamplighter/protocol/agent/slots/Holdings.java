@@ -141,7 +141,7 @@ public final class Holdings {
         openSlots = new OpenSlots(context, held::containsKey, this::claimIfOpen);
         reads = new SlotReads(context, follower, seen, new PeerSequences(budget.as(Priority.CLAIM), expected::get));
         pages = new StatePages(budget.as(Priority.COMMIT), agentsThread, pageCache);
-        catalog = new SlotCatalog(budget.as(Priority.COMMIT));
+        catalog = new SlotCatalog(context, budget);
         membersUpkeep = new MembersUpkeep(ownership);
         pageUpkeep = new PageUpkeep(ownership, this::isSettled, uncheckedPages);
         pageChecks = new PageChecks(ownership);

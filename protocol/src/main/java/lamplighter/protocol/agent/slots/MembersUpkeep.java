@@ -32,7 +32,8 @@ final class MembersUpkeep {
             return;
         }
         List<Holding> behind = held.stream()
-                .filter(holding -> holding.members().isBehind(newest))
+                .filter(holding ->
+                        holding.members().isBehind(newest, holding.binding().fences()))
                 .toList();
         if (behind.isEmpty()) {
             return;

@@ -3,46 +3,98 @@ package lamplighter.protocol.agent.slots;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import java.util.LinkedHashMap;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.budget.Budget;
+import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.catalog.Range;
 
-/** Reads the catalog's pages of a box's own slots. Slots that ask together share a read, and no page is kept. */
+/**
+ * Reads the catalog's pages of the slots that a box holds or is next in line for. Slots that ask together share a read, and no page is kept.
+ *
+ * <p>A visitor may be waiting, so the reads take the claims' turns: a failover's own burst cuts the commits' to almost none.
+ * On a strained bucket the claims need all their turns for the 60 s, and the reads only borrow.
+ */
 final class SlotCatalog {
     private static final int SLOTS_AT_ONCE = 16;
 
-    private final Context context;
-    private final CatalogReader reader;
-    private final Map<Integer, CompletableFuture<Optional<Catalog>>> waiting = new LinkedHashMap<>();
-    private boolean reading;
+    /** Where a read ahead stands in the claims' queue. */
+    private static final Duration BEHIND_CLAIMS = Duration.ofMinutes(1);
 
-    SlotCatalog(Context context) {
+    private final Context context;
+    private final Budget budget;
+    private final CatalogReader reader;
+    private final Map<Integer, CompletableFuture<Optional<Catalog>>> waiting = new HashMap<>();
+
+    /** Those of {@link #waiting} that the next round reads. */
+    private final SortedSet<Integer> due = new TreeSet<>();
+
+    private boolean reading;
+    private boolean awaitsTurn;
+
+    SlotCatalog(Context context, Budget budget) {
         this.context = context;
-        reader = new CatalogReader(context);
+        this.budget = budget;
+        reader = new CatalogReader(context.taking(send -> budget.as(isStrained() ? Priority.COMMIT : Priority.CLAIM)
+                .permits()
+                .await(send)));
+    }
+
+    private boolean isStrained() {
+        return context.bucketHealth().strained(context.now());
     }
 
     /** A version with the slot's page, read after this call. It is empty if the catalog is damaged, which is for edges to report. */
     CompletableFuture<Optional<Catalog>> read(int slot) {
         var answer = waiting.computeIfAbsent(slot, _ -> new CompletableFuture<>());
-        context.scheduler().execute(this::readWaiting);
+        hurry(slot);
         return answer;
     }
 
-    private void readWaiting() {
-        if (reading || waiting.isEmpty()) {
+    /** As {@link #read}, in the first turn that no claim wants. On a strained bucket it waits to be hurried. */
+    CompletableFuture<Optional<Catalog>> readAhead(int slot) {
+        var answer = waiting.computeIfAbsent(slot, _ -> new CompletableFuture<>());
+        if (!awaitsTurn) {
+            awaitsTurn = true;
+            budget.enqueue(Priority.CLAIM, context.now().plus(BEHIND_CLAIMS), 0, job -> {
+                job.end();
+                awaitsTurn = false;
+                if (!isStrained()) {
+                    due.addAll(waiting.keySet());
+                    readDue();
+                }
+            });
+        }
+        return answer;
+    }
+
+    /** Somebody now waits for the slot's read ahead. */
+    void hurry(int slot) {
+        if (waiting.containsKey(slot)) {
+            due.add(slot);
+            context.scheduler().execute(this::readDue);
+        }
+    }
+
+    private void readDue() {
+        if (reading || due.isEmpty()) {
             return;
         }
         reading = true;
-        var answers = new LinkedHashMap<>(waiting);
-        waiting.clear();
         // In the pages' order, so that each page is read once, however many slots ask.
-        List<Integer> slots = answers.keySet().stream().sorted().toList();
+        List<Integer> slots = List.copyOf(due);
+        due.clear();
+        var answers = new HashMap<Integer, CompletableFuture<Optional<Catalog>>>();
+        slots.forEach(slot -> answers.put(slot, requireNonNull(waiting.remove(slot))));
         CompletableFuture<Optional<Catalog>> read = CompletableFuture.completedFuture(Optional.empty());
         for (List<Integer> some : Lists.partition(slots, SLOTS_AT_ONCE)) {
             List<Range> ranges = some.stream().map(Range::ofSlot).toList();
@@ -56,7 +108,7 @@ final class SlotCatalog {
         }
         var _ = read.thenRun(() -> {
             reading = false;
-            readWaiting();
+            readDue();
         });
     }
 }

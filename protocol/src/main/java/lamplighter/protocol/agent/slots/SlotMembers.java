@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,22 +40,43 @@ final class SlotMembers {
         boolean has(AppId app) {
             return Arrays.binarySearch(apps, hash(app)) >= 0;
         }
+
+        boolean vouchesFor(AppId app, Fences now) {
+            return has(app) && fences.of(app) >= now.of(app);
+        }
     }
 
     private final OwnershipContext ownership;
-    private final Holding holding;
+    private final int slot;
     private volatile Listing listing = new Listing(new long[0], -1, Fences.NONE);
+    private CompletableFuture<Void> readAhead = Futures.done();
 
-    SlotMembers(OwnershipContext ownership, Holding holding) {
+    SlotMembers(OwnershipContext ownership, int slot) {
         this.ownership = ownership;
-        this.holding = holding;
+        this.slot = slot;
     }
 
-    /** Answers with that state if the app is here, and otherwise with why it may not start. Any thread may call. */
-    void check(AppId app, State empty, Consumer<State> reply) {
-        Listing known = listing;
-        if (known.has(app)
-                && known.fences().of(app) >= holding.binding().fences().of(app)) {
+    /**
+     * For a standby, so that no start waits for the catalog after the claim (rule 26). An app that is fenced meanwhile is looked up again.
+     *
+     * @param stored those of a binding that has been read
+     */
+    void readAhead(Fences stored) {
+        if (readAhead.isDone() && isBehind(0, stored)) {
+            readAhead = ownership
+                    .catalog()
+                    .readAhead(slot)
+                    .thenAccept(read -> read.ifPresent(catalog -> learn(catalog, stored)));
+        }
+    }
+
+    /**
+     * Answers with that state if the app is here, and otherwise with why it may not start. Any thread may call.
+     *
+     * @param fences the holding's, at any moment
+     */
+    void check(AppId app, Supplier<Fences> fences, State empty, Consumer<State> reply) {
+        if (listing.vouchesFor(app, fences.get())) {
             reply.accept(empty);
             return;
         }
@@ -62,14 +84,8 @@ final class SlotMembers {
         thread.execute(() -> {
             var answer = new CompletableFuture<State>();
             Scheduler.Timer late = thread.after(ANSWER_WITHIN, () -> answer.complete(new State.Unavailable()));
-            Fences before = holding.binding().fences();
-            Futures.then(thread, ownership.catalog().read(holding.slot()), read -> {
-                read.ifPresent(catalog -> learn(catalog, before));
-                answer.complete(
-                        read.isEmpty()
-                                ? new State.HeldBack("the catalog is damaged; run 'lamplighter recover'")
-                                : listing.has(app) ? empty : ELSEWHERE);
-            });
+            ownership.catalog().hurry(slot);
+            Futures.then(thread, readAhead, _ -> lookUp(app, fences.get(), empty, answer));
             Futures.then(thread, answer, state -> {
                 late.cancel();
                 reply.accept(state);
@@ -77,15 +93,28 @@ final class SlotMembers {
         });
     }
 
+    private void lookUp(AppId app, Fences before, State empty, CompletableFuture<State> answer) {
+        if (listing.vouchesFor(app, before)) {
+            answer.complete(empty);
+            return;
+        }
+        Futures.then(ownership.agentsThread(), ownership.catalog().read(slot), read -> {
+            read.ifPresent(catalog -> learn(catalog, before));
+            answer.complete(
+                    read.isEmpty()
+                            ? new State.HeldBack("the catalog is damaged; run 'lamplighter recover'")
+                            : listing.has(app) ? empty : ELSEWHERE);
+        });
+    }
+
     /** Whether a start could have to wait for the bucket. */
-    boolean isBehind(long catalog) {
-        return listing.version() < catalog
-                || !listing.fences().equals(holding.binding().fences());
+    boolean isBehind(long catalog, Fences fences) {
+        return listing.version() < catalog || !listing.fences().equals(fences);
     }
 
     /** The pages that {@link #learn} needs. The head's log is usually enough. */
     List<Range> needs(CatalogHead head) {
-        return listing.version() < head.since() ? List.of(Range.ofSlot(holding.slot())) : List.of();
+        return listing.version() < head.since() ? List.of(Range.ofSlot(slot)) : List.of();
     }
 
     /** @param before the binding's, as the read began */
@@ -93,9 +122,8 @@ final class SlotMembers {
         Listing known = listing;
         CatalogHead head = catalog.head();
         boolean byLog = needs(head).isEmpty();
-        Stream<Row> rows =
-                byLog ? head.loggedAfter(known.version()).stream() : catalog.rowsIn(Range.ofSlot(holding.slot()));
-        var byGone = rows.filter(row -> row instanceof AppRow && row.slot() == holding.slot())
+        Stream<Row> rows = byLog ? head.loggedAfter(known.version()).stream() : catalog.rowsIn(Range.ofSlot(slot));
+        var byGone = rows.filter(row -> row instanceof AppRow && row.slot() == slot)
                 .collect(Collectors.partitioningBy(
                         Row::isGone, Collectors.mapping(row -> hash(((AppRow) row).id()), Collectors.toSet())));
         Set<Long> gone = byGone.getOrDefault(true, Set.of());
