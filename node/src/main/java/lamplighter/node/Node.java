@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Events;
 import lamplighter.protocol.kernel.bucket.Bucket;
+import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.ClusterBucket;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.Buckets;
@@ -40,8 +41,13 @@ public final class Node implements AutoCloseable {
 
     /** @param wallClock dates signatures; no decision depends on it */
     public Node(Role role, String name, StoreConfig config, Clock wallClock) {
-        Function<StoreConfig, HttpBucket> connect =
-                to -> new HttpBucket(to, role.userAgent(name), wallClock, thread.loop(), thread);
+        var opened = new ArrayList<HttpBucket>();
+        Function<StoreConfig, HttpBucket> connect = to -> {
+            var http = new HttpBucket(to, role.userAgent(name), wallClock, thread.loop(), thread);
+            http.favour(Beat.key(name));
+            opened.add(http);
+            return http;
+        };
         store = connect.apply(config);
         Bucket bucket = store;
         UnaryOperator<Bucket> meter = UnaryOperator.identity();
@@ -54,6 +60,10 @@ public final class Node implements AutoCloseable {
             ProcessMetrics.register(metrics);
         }
         wholeBucket = new Context(thread, bucket, new SecureRandom(), events);
+        wholeBucket
+                .bucketHealth()
+                .countWaitingCalls(
+                        () -> opened.stream().mapToInt(HttpBucket::callsWaiting).sum());
         buckets = new OpenBuckets(config, connect.andThen(meter), thread);
         cluster = new MovingBucket(wholeBucket.on(new ClusterBucket(bucket)), buckets, this::moved);
         context = wholeBucket.on(cluster);

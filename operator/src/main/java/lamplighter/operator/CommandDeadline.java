@@ -44,6 +44,7 @@ final class CommandDeadline extends InterceptedContext {
         super(outer);
         this.outer = outer;
         this.gaveUp = gaveUp;
+        health.countWaitingCalls(outer.bucketHealth()::callsWaiting);
     }
 
     Context context() {

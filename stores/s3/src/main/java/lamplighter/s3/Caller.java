@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.Failure.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs a request and sends it once. It never retries: a resent create whose first copy landed would be told 412, and
@@ -41,6 +42,7 @@ final class Caller {
     private final Copies copies;
     private final RenewedCredentials renewed;
     private final Lookup<Credentials> credentials;
+    private @Nullable String urgentKey;
 
     Caller(EventLoop loop, StoreConfig config, String userAgent, Clock clock) {
         this.loop = loop;
@@ -60,6 +62,14 @@ final class Caller {
                 0,
                 CREDENTIALS_FRESH.toMillis(),
                 MILLISECONDS);
+    }
+
+    void favour(String key) {
+        urgentKey = key;
+    }
+
+    int callsWaiting() {
+        return connections.callsWaiting();
     }
 
     /** Exactly one of the two is called, on the loop. */
@@ -99,7 +109,7 @@ final class Caller {
         try {
             FullHttpRequest signed = identity.sign(request, address, clock);
             signed.headers().set(HttpHeaderNames.USER_AGENT, userAgent);
-            connections.send(signed, reply);
+            connections.send(signed, urgentKey != null && request.key().endsWith(urgentKey), reply);
         } catch (RuntimeException e) {
             reply.tryFailure(e);
         }

@@ -29,7 +29,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -37,9 +39,12 @@ import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections to one store. No call waits for another: it takes the connection that was used last, or opens one.
+ * The connections to one store. A call takes the connection that was used last, or opens one.
  * Taking the last lets the others grow old and close, so a quiet node keeps one or two. A connection is passed over if
  * the store has a better address than its own ({@link AddressHealth}).
+ *
+ * <p>While {@link Handshakes} allows no new connection, calls wait in order for that or for an idle one, until their own timeout.
+ * An urgent call never waits, and a busy node keeps a connection for it.
  */
 final class Connections {
     /** The largest reply, well above a listing of 1,000 keys and any object of ours. */
@@ -55,12 +60,20 @@ final class Connections {
     /** S3's name has other addresses every few seconds, so a connection to one that it no longer has is kept this long. */
     private static final Duration LIFE_OUTSIDE_DNS = Duration.ofSeconds(10);
 
+    /** With this many calls under way, the last idle connection is left for an urgent one. */
+    private static final int BUSY = 4;
+
+    /** A timer that is this late shows that the thread was busy or paused, and may not yet have read a reply that has come. */
+    private static final Duration LATE = Copies.STALLED.dividedBy(4);
+
     /** May block. */
     interface Resolver {
         InetAddress[] addressesOf(String host) throws UnknownHostException;
     }
 
     private record Idle(Connection connection, long sinceNanos) {}
+
+    private record Call(InetAddress[] addresses, FullHttpRequest request, Promise<Reply> reply) {}
 
     private final EventLoop loop;
     private final Address address;
@@ -70,6 +83,10 @@ final class Connections {
     private final AddressHealth health = new AddressHealth();
     private final Lookup<InetAddress[]> hosts;
     private final Deque<Idle> idle = new ArrayDeque<>();
+    private final SequencedMap<Promise<Reply>, Call> waiting = new LinkedHashMap<>();
+    private final Handshakes handshakes;
+    private @Nullable Future<?> nextTurn;
+    private int unanswered;
     private boolean sweepDue;
     private boolean replacing;
 
@@ -80,6 +97,7 @@ final class Connections {
         String host = proxy == null ? address.host() : proxy.host();
         hosts = new Lookup<>(loop, DNS_FRESH, () -> resolver.addressesOf(host));
         tls = address.tls() ? tls(config.caBundle()) : null;
+        handshakes = new Handshakes(loop.ticker(), this::sendWaitingSoon);
         bootstrap = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
@@ -112,12 +130,25 @@ final class Connections {
         }
     }
 
-    void send(FullHttpRequest request, Promise<Reply> reply) {
+    /** How many calls wait for a connection. */
+    int callsWaiting() {
+        return waiting.size();
+    }
+
+    void send(FullHttpRequest request, boolean urgent, Promise<Reply> reply) {
         Future<InetAddress[]> found = hosts.get();
         var _ = found.addListener(_ -> {
             if (found.isSuccess()) {
-                send(health.bestFirst(found.getNow()), request, reply);
+                unanswered++;
+                if (!urgent) {
+                    waiting.put(reply, new Call(found.getNow(), request, reply));
+                    sendWaiting();
+                } else if (!sendOnIdle(health.bestFirst(found.getNow()), request, reply)) {
+                    connect(health.bestFirst(found.getNow()), request, reply);
+                }
                 var _ = reply.addListener(_ -> {
+                    unanswered--;
+                    waiting.remove(reply);
                     if (tls != null && reply.isSuccess() && reply.getNow().isServerFault()) {
                         replace(health.bestFirst(found.getNow()).getFirst());
                     }
@@ -131,6 +162,7 @@ final class Connections {
     /** A server's fault ends its connection, and a beat's last copy has no time for a handshake. So that is made meanwhile. */
     private void replace(InetAddress choice) {
         if (replacing
+                || handshakes.nanosUntilTurn() > 0
                 || idle.stream()
                         .anyMatch(each -> health.isAsGood(each.connection().address(), choice))) {
             return;
@@ -151,7 +183,35 @@ final class Connections {
         }
     }
 
-    private void send(List<InetAddress> choices, FullHttpRequest request, Promise<Reply> reply) {
+    private void sendWaitingSoon() {
+        if (!waiting.isEmpty()) {
+            loop.execute(this::sendWaiting);
+        }
+    }
+
+    private void sendWaiting() {
+        while (!waiting.isEmpty()) {
+            Call next = waiting.pollFirstEntry().getValue();
+            List<InetAddress> choices = health.bestFirst(next.addresses());
+            int keptIdle = tls != null && unanswered - waiting.size() > BUSY ? 1 : 0;
+            if (next.reply().isDone()
+                    || (idle.size() > keptIdle && sendOnIdle(choices, next.request(), next.reply()))) {
+                continue;
+            }
+            long untilTurn = handshakes.nanosUntilTurn();
+            if (untilTurn > 0) {
+                waiting.putFirst(next.reply(), next);
+                if (nextTurn != null) {
+                    nextTurn.cancel(false);
+                }
+                nextTurn = loop.schedule(this::sendWaiting, untilTurn, NANOSECONDS);
+                return;
+            }
+            connect(choices, next.request(), next.reply());
+        }
+    }
+
+    private boolean sendOnIdle(List<InetAddress> choices, FullHttpRequest request, Promise<Reply> reply) {
         for (Iterator<Idle> newest = idle.descendingIterator(); newest.hasNext(); ) {
             Idle next = newest.next();
             Connection connection = next.connection();
@@ -164,10 +224,10 @@ final class Connections {
                 newest.remove();
                 judge(connection.address(), reply);
                 connection.send(request, reply);
-                return;
+                return true;
             }
         }
-        connect(choices, request, reply);
+        return false;
     }
 
     /** A call that could not connect has sent nothing, so it goes on to the next address. */
@@ -200,13 +260,14 @@ final class Connections {
      */
     private void judge(InetAddress used, Future<Reply> call) {
         long sentNanos = System.nanoTime();
-        Future<?> stalled = loop.schedule(
-                () -> {
-                    health.failed(used);
-                    closeIdle(each -> each.sinceNanos() - sentNanos < 0);
-                },
-                Copies.STALLED.toNanos(),
-                NANOSECONDS);
+        Promise<Void> stalled = loop.newPromise();
+        awaitStall(stalled);
+        var _ = stalled.addListener(_ -> {
+            if (stalled.isSuccess()) {
+                health.failed(used);
+                closeIdle(each -> each.sinceNanos() - sentNanos < 0);
+            }
+        });
         var _ = call.addListener(_ -> {
             boolean prompt = stalled.cancel(false);
             if (call.isSuccess() && call.getNow().isVerdict()) {
@@ -217,12 +278,31 @@ final class Connections {
         });
     }
 
+    /** A late thread must not close sound connections, since their handshakes would make it later still. */
+    private void awaitStall(Promise<Void> stalled) {
+        long lateFrom = loop.ticker().nanoTime() + Copies.STALLED.plus(LATE).toNanos();
+        Future<?> timer = loop.schedule(
+                () -> {
+                    if (loop.ticker().nanoTime() - lateFrom < 0) {
+                        stalled.trySuccess(null);
+                    } else {
+                        awaitStall(stalled);
+                    }
+                },
+                Copies.STALLED.toNanos(),
+                NANOSECONDS);
+        var _ = stalled.addListener(_ -> timer.cancel(false));
+    }
+
     private void avoid(InetAddress failing) {
         health.failed(failing);
         hosts.doubt();
     }
 
     private ChannelFuture open(InetAddress choice) {
+        if (tls != null) {
+            handshakes.began();
+        }
         Bootstrap one = bootstrap.clone().handler(new ChannelInitializer<SocketChannel>() {
             @Override
             protected void initChannel(SocketChannel channel) {
@@ -230,7 +310,8 @@ final class Connections {
                     channel.pipeline().addLast(proxy.tunnel(new InetSocketAddress(choice, proxy.port())));
                 }
                 if (tls != null) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.peerName(), address.port()));
+                    handshakes.addTimed(
+                            channel.pipeline(), tls.newHandler(channel.alloc(), address.peerName(), address.port()));
                 }
                 channel.pipeline()
                         .addLast(
@@ -250,6 +331,7 @@ final class Connections {
             idle.removeFirst().connection().close();
         }
         idle.addLast(new Idle(connection, System.nanoTime()));
+        sendWaitingSoon();
         sweepLater();
     }
 

@@ -141,6 +141,16 @@ public final class HttpBucket implements Bucket {
         });
     }
 
+    /** From now on, no call for that key, under whatever prefix, waits for a connection. */
+    public void favour(String key) {
+        caller.favour(key);
+    }
+
+    /** How many calls wait for a connection. For the loop's thread. */
+    public int callsWaiting() {
+        return caller.callsWaiting();
+    }
+
     public BucketAdmin admin() {
         return admin;
     }

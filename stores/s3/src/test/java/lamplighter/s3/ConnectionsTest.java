@@ -47,7 +47,7 @@ class ConnectionsTest {
                         new Request(SdkHttpMethod.GET, "roster", Map.of(), Map.of()),
                         config.address(),
                         Clock.systemUTC());
-        Client.LOOP.execute(() -> connections.send(request, reply));
+        Client.LOOP.execute(() -> connections.send(request, false, reply));
         return reply;
     }
 

@@ -3,6 +3,7 @@ package lamplighter.protocol.kernel.bucket;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,17 @@ public final class BucketHealth {
     private final Borrowing borrowing = new Borrowing();
     private @Nullable Failure lastFailure;
     private Duration longestStuck = Duration.ZERO;
+    private IntSupplier callsWaiting = () -> 0;
+
+    /** Start-up code says where {@link #callsWaiting} comes from. */
+    public void countWaitingCalls(IntSupplier counter) {
+        callsWaiting = counter;
+    }
+
+    /** How many of this node's calls have been made, and still wait for a connection. */
+    public int callsWaiting() {
+        return callsWaiting.getAsInt();
+    }
 
     /** Not for a call that waits for the budget between its copies. Those gaps are this node's own, and show no outage. */
     public void asked(Access access, LocalTick now) {

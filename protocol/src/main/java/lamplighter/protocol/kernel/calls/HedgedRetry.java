@@ -1,5 +1,6 @@
 package lamplighter.protocol.kernel.calls;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
@@ -16,6 +17,8 @@ import lamplighter.protocol.kernel.time.Scheduler;
 public final class HedgedRetry<R> implements Scheduler.Timer {
     /** So many failures in a row are no bad luck. Throttles do not count, since they refuse at random. */
     private static final int STUCK = 10;
+
+    private static final Duration LATE = Duration.ofMillis(100);
 
     private final Context context;
     private final BucketHealth.Access access;
@@ -85,7 +88,7 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
         }
         int attempt = ++sent;
         LocalTick began = context.now();
-        next = context.after(backoff.next(null, attempt), this::start);
+        resendAfter(backoff.next(null, attempt));
         if (awaitingReply) {
             context.bucketHealth().attempts().ended(true);
             if (isLikeABeat()) {
@@ -107,6 +110,18 @@ public final class HedgedRetry<R> implements Scheduler.Timer {
                 }
                 cancel();
                 verdict.accept(result);
+            }
+        });
+    }
+
+    /** A thread that was late may not yet have read the reply, and a copy would make it later still (rule 27). Only a paced call can afford to wait on. */
+    private void resendAfter(Duration wait) {
+        LocalTick due = context.now().plus(wait);
+        next = context.after(wait, () -> {
+            if (isPaced() && context.elapsed(due, LATE)) {
+                resendAfter(wait);
+            } else {
+                start();
             }
         });
     }

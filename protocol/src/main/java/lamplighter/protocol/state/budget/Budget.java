@@ -68,7 +68,12 @@ public final class Budget {
                 case COMMIT -> () -> borrowed(fairShare());
                 case HOUSEKEEPING -> () -> borrowed(1);
             };
-            lanes.put(priority, new Lane(context, () -> rate(priority), mayBegin, spent));
+            // Moves may put more calls in line than commits, which therefore cannot starve them.
+            int mostAwaitingConnection = switch (priority) {
+                case CLAIM, RELEASE -> 4;
+                case COMMIT, HOUSEKEEPING -> 2;
+            };
+            lanes.put(priority, new Lane(context, mostAwaitingConnection, () -> rate(priority), mayBegin, spent));
         }
     }
 

@@ -32,7 +32,10 @@ final class Lane implements RequestPermits {
     /** The rate may have risen by then. */
     private static final Duration LONGEST_SLEEP = Duration.ofMillis(500);
 
+    private static final Duration LOOK_FOR_CONNECTION = Duration.ofMillis(10);
+
     private final Context context;
+    private final int mostAwaitingConnection;
     private final DoubleSupplier rate;
     private final BooleanSupplier mayBegin;
     private final Runnable spent;
@@ -50,9 +53,14 @@ final class Lane implements RequestPermits {
     private boolean woken;
     private boolean awaitingToken;
 
-    /** @param rate in requests a second, above zero */
-    Lane(Context context, DoubleSupplier rate, BooleanSupplier mayBegin, Runnable spent) {
+    /**
+     * @param mostAwaitingConnection while this many of the node's calls wait for a connection, the lane sends none. There a request
+     *     could not be hurried, and its wait would be taken for the bucket's and answered with copies.
+     * @param rate in requests a second, above zero
+     */
+    Lane(Context context, int mostAwaitingConnection, DoubleSupplier rate, BooleanSupplier mayBegin, Runnable spent) {
         this.context = context;
+        this.mostAwaitingConnection = mostAwaitingConnection;
         this.rate = rate;
         this.mayBegin = mayBegin;
         this.spent = spent;
@@ -73,7 +81,7 @@ final class Lane implements RequestPermits {
 
     @Override
     public void await(Runnable send) {
-        if (begun.isEmpty() && takeToken()) {
+        if (begun.isEmpty() && !lacksConnections() && takeToken()) {
             send.run();
         } else {
             begun.add(send);
@@ -143,7 +151,10 @@ final class Lane implements RequestPermits {
         awaitingToken = false;
         alarm.cancel();
         while (!begun.isEmpty() || (queued() > 0 && hasRoom() && mayBegin.getAsBoolean())) {
-            if (!takeToken()) {
+            if (lacksConnections()) {
+                alarm = context.after(LOOK_FOR_CONNECTION, this::run);
+                return;
+            } else if (!takeToken()) {
                 awaitingToken = true;
                 Duration untilNext = Spans.ofSeconds((1 - tokens) / rate.getAsDouble());
                 alarm = context.after(Spans.min(LONGEST_SLEEP, untilNext.plusNanos(1000)), this::run);
@@ -157,6 +168,10 @@ final class Lane implements RequestPermits {
                 job.begin(0);
             }
         }
+    }
+
+    private boolean lacksConnections() {
+        return context.bucketHealth().callsWaiting() >= mostAwaitingConnection;
     }
 
     private boolean hasRoom() {
