@@ -60,6 +60,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         }
     }
 
+    /** Closes it, and leaves its call to another connection. */
+    void abandon() {
+        call = null;
+        close();
+    }
+
     InetAddress address() {
         return address;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -14,17 +15,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,9 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +71,7 @@ final class Connections {
 
     private final EventLoop loop;
     private final Address address;
-    private final @Nullable SslContext tls;
+    private final @Nullable StoreTls tls;
     private final @Nullable Proxy proxy;
     private final Bootstrap bootstrap;
     private final AddressHealth health = new AddressHealth();
@@ -96,7 +90,7 @@ final class Connections {
         proxy = config.proxy();
         String host = proxy == null ? address.host() : proxy.host();
         hosts = new Lookup<>(loop, DNS_FRESH, () -> resolver.addressesOf(host));
-        tls = address.tls() ? tls(config.caBundle()) : null;
+        tls = address.tls() ? new StoreTls(address, config.caBundle()) : null;
         handshakes = new Handshakes(loop.ticker(), this::sendWaitingSoon);
         bootstrap = new Bootstrap()
                 .group(loop)
@@ -104,30 +98,6 @@ final class Connections {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 // Replies end up on the heap anyway, and a pool would hold its arenas in every idle agent.
                 .option(ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)));
-    }
-
-    /** BoringSSL is faster without the optimising compiler, but refuses a certificate with a P-521 or Ed25519 key. */
-    private static SslContext tls(@Nullable Path caBundle) {
-        try {
-            var builder = SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .ciphers(jdkCiphers())
-                    .endpointIdentificationAlgorithm("HTTPS");
-            return (caBundle == null ? builder : builder.trustManager(caBundle.toFile())).build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new IllegalArgumentException("cannot read certificates from AWS_CA_BUNDLE " + caBundle, e);
-        }
-    }
-
-    /** Netty's own list lacks ChaCha20. The JDK's default context would read every trusted certificate once more. */
-    private static List<String> jdkCiphers() {
-        try {
-            var context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[0], null);
-            return List.of(context.getDefaultSSLParameters().getCipherSuites());
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("this JDK has no TLS", e);
-        }
     }
 
     /** How many calls wait for a connection. */
@@ -242,7 +212,7 @@ final class Connections {
                 var _ = connected.channel().close();
             } else if (connected.isSuccess()) {
                 var _ = reply.addListener(new PromiseNotifier<>(false, attempt));
-                connected.channel().pipeline().get(Connection.class).send(request, reply);
+                sendFirst(connected.channel(), request, reply, () -> connect(choices, request, reply));
             } else {
                 attempt.setFailure(connected.cause());
                 if (choices.size() > 1 && !reply.isDone()) {
@@ -252,6 +222,21 @@ final class Connections {
                 }
             }
         });
+    }
+
+    /** @param again runs if the handshake is refused, and so nothing was sent, and another may succeed */
+    private void sendFirst(Channel channel, FullHttpRequest request, Promise<Reply> reply, Runnable again) {
+        Connection connection = channel.pipeline().get(Connection.class);
+        SslHandler handshaker = channel.pipeline().get(SslHandler.class);
+        connection.send(request.retainedDuplicate(), reply);
+        if (tls != null) {
+            var _ = handshaker.handshakeFuture().addListener(_ -> {
+                if (tls.deservesAnotherTry(handshaker) && !reply.isDone()) {
+                    connection.abandon();
+                    again.run();
+                }
+            });
+        }
     }
 
     /**
@@ -310,8 +295,7 @@ final class Connections {
                     channel.pipeline().addLast(proxy.tunnel(new InetSocketAddress(choice, proxy.port())));
                 }
                 if (tls != null) {
-                    handshakes.addTimed(
-                            channel.pipeline(), tls.newHandler(channel.alloc(), address.peerName(), address.port()));
+                    handshakes.addTimed(channel.pipeline(), tls.newHandler(channel.alloc()));
                 }
                 channel.pipeline()
                         .addLast(
