@@ -695,6 +695,11 @@ public final class Holdings {
         }
 
         @Override
+        public Collection<Holding> held() {
+            return held.values();
+        }
+
+        @Override
         public void over(Holding holding) {
             held.remove(holding.slot());
             leftAt.put(holding.slot(), context.now());

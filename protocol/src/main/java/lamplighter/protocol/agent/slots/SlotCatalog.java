@@ -12,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.budget.Budget;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.catalog.Catalog;
@@ -104,7 +105,9 @@ final class SlotCatalog {
                         some.forEach(
                                 slot -> requireNonNull(answers.remove(slot)).complete(answer));
                         return answer;
-                    });
+                    })
+                    // Thousands of slots may share a page, and a beat must not wait for them all.
+                    .thenCompose(answer -> Futures.sleep(context, Duration.ZERO).thenApply(_ -> answer));
         }
         var _ = read.thenRun(() -> {
             reading = false;

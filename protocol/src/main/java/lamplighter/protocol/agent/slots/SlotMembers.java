@@ -99,12 +99,29 @@ final class SlotMembers {
             return;
         }
         Futures.then(ownership.agentsThread(), ownership.catalog().read(slot), read -> {
+            boolean isFirst = isUnread();
             read.ifPresent(catalog -> learn(catalog, before));
+            read.filter(_ -> isFirst).ifPresent(catalog -> readOthersIfCheaper(catalog.head()));
             answer.complete(
                     read.isEmpty()
                             ? new State.HeldBack("the catalog is damaged; run 'lamplighter recover'")
                             : listing.has(app) ? empty : ELSEWHERE);
         });
+    }
+
+    /** A box with more slots than the catalog has pages would otherwise read each page many times, as their apps first wake. */
+    private void readOthersIfCheaper(CatalogHead head) {
+        List<Holding> unread = ownership.held().stream()
+                .filter(holding -> holding.members().isUnread())
+                .toList();
+        if (unread.size() > head.leavesOf(Range.SLOTS).size()) {
+            unread.forEach(
+                    holding -> holding.members().readAhead(holding.binding().fences()));
+        }
+    }
+
+    private boolean isUnread() {
+        return listing.version() < 0;
     }
 
     /** Whether a start could have to wait for the bucket. */
