@@ -695,11 +695,6 @@ public final class Holdings {
         }
 
         @Override
-        public Collection<Holding> held() {
-            return held.values();
-        }
-
-        @Override
         public void over(Holding holding) {
             held.remove(holding.slot());
             leftAt.put(holding.slot(), context.now());

@@ -1,6 +1,5 @@
 package lamplighter.protocol.agent.slots;
 
-import java.util.Collection;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -71,8 +70,6 @@ interface OwnershipContext {
 
     /** The holding's apps have stopped, and the slot is no longer this box's. */
     void over(Holding holding);
-
-    Collection<Holding> held();
 
     /** Runs the task after a new read of the roster, unless that ends the incarnation: it shows damage, or has dropped the box. */
     default void afterRosterRead(Runnable task) {

@@ -39,6 +39,8 @@ final class SlotCatalog {
     /** Those of {@link #waiting} that the next round reads. */
     private final SortedSet<Integer> due = new TreeSet<>();
 
+    private volatile CatalogIndex index = CatalogIndex.NONE;
+    private boolean isIndexed;
     private boolean reading;
     private boolean awaitsTurn;
 
@@ -76,6 +78,24 @@ final class SlotCatalog {
             });
         }
         return answer;
+    }
+
+    /** Any thread may ask. */
+    CatalogIndex index() {
+        return index;
+    }
+
+    /** Makes the {@link #index} from this version, which was just read, unless there is one or the catalog is too large. */
+    void indexOnce(Catalog read, int slots) {
+        if (isIndexed || isStrained() || !CatalogIndex.fits(read.head())) {
+            return;
+        }
+        isIndexed = true;
+        // Nobody waits for it, so its pages only borrow. A start reports any damage.
+        var _ = new CatalogReader(budget.as(Priority.COMMIT))
+                .pages(read, List.of(Range.SLOTS))
+                .thenCompose(whole -> CatalogIndex.of(context, whole, slots))
+                .thenAccept(made -> index = made);
     }
 
     /** Somebody now waits for the slot's read ahead. */

@@ -25,6 +25,7 @@ import lamplighter.protocol.state.cluster.Hashes;
 /**
  * Checks an edge's word for an app's slot (rule 12). An app with nothing stored here would otherwise start empty, beside its real copy.
  * So it starts only if the catalog had it here, in a read that began after its last fence. No app leaves a slot without one.
+ * The {@link CatalogIndex} may spare the read.
  */
 final class SlotMembers {
     static final State ELSEWHERE = new State.HeldBack("the catalog has it in another slot, or not at all");
@@ -62,7 +63,9 @@ final class SlotMembers {
      * @param stored those of a binding that has been read
      */
     void readAhead(Fences stored) {
-        if (readAhead.isDone() && isBehind(0, stored)) {
+        if (readAhead.isDone()
+                && isBehind(0, stored)
+                && !ownership.catalog().index().isAsNewAs(stored)) {
             readAhead = ownership
                     .catalog()
                     .readAhead(slot)
@@ -76,7 +79,7 @@ final class SlotMembers {
      * @param fences the holding's, at any moment
      */
     void check(AppId app, Supplier<Fences> fences, State empty, Consumer<State> reply) {
-        if (listing.vouchesFor(app, fences.get())) {
+        if (isVouchedFor(app, fences.get())) {
             reply.accept(empty);
             return;
         }
@@ -94,14 +97,15 @@ final class SlotMembers {
     }
 
     private void lookUp(AppId app, Fences before, State empty, CompletableFuture<State> answer) {
-        if (listing.vouchesFor(app, before)) {
+        if (isVouchedFor(app, before)) {
             answer.complete(empty);
             return;
         }
         Futures.then(ownership.agentsThread(), ownership.catalog().read(slot), read -> {
-            boolean isFirst = isUnread();
-            read.ifPresent(catalog -> learn(catalog, before));
-            read.filter(_ -> isFirst).ifPresent(catalog -> readOthersIfCheaper(catalog.head()));
+            read.ifPresent(catalog -> {
+                learn(catalog, before);
+                ownership.catalog().indexOnce(catalog, ownership.roster().slots());
+            });
             answer.complete(
                     read.isEmpty()
                             ? new State.HeldBack("the catalog is damaged; run 'lamplighter recover'")
@@ -109,19 +113,8 @@ final class SlotMembers {
         });
     }
 
-    /** A box with more slots than the catalog has pages would otherwise read each page many times, as their apps first wake. */
-    private void readOthersIfCheaper(CatalogHead head) {
-        List<Holding> unread = ownership.held().stream()
-                .filter(holding -> holding.members().isUnread())
-                .toList();
-        if (unread.size() > head.leavesOf(Range.SLOTS).size()) {
-            unread.forEach(
-                    holding -> holding.members().readAhead(holding.binding().fences()));
-        }
-    }
-
-    private boolean isUnread() {
-        return listing.version() < 0;
+    private boolean isVouchedFor(AppId app, Fences now) {
+        return listing.vouchesFor(app, now) || ownership.catalog().index().vouchesFor(app, slot, now);
     }
 
     /** Whether a start could have to wait for the bucket. */

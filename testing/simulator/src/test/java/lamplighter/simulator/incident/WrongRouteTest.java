@@ -43,6 +43,21 @@ class WrongRouteTest extends Incident {
     }
 
     @Test
+    void norAtTheSlotsHeirThatIndexedTheCatalogBeforeTheAppLeft() {
+        openShared(3, 6, 3);
+        everythingIsServed();
+        post();
+        int slot = shopsApp().slot();
+        BoxMachine from = owner();
+        complete(fleet.operator().moveApp(SHOP, allBut(from).getFirst().name()));
+        from.powerOff();
+        runFor(20);
+
+        assertThat(shopsApp().slot()).isNotEqualTo(slot);
+        assertThat(startOn(history.owner(slot).agent().machine(), slot)).isInstanceOf(AppTenure.State.HeldBack.class);
+    }
+
+    @Test
     void norOneWhoseOldStateHasYetToBeDropped() {
         BoxMachine from = runTheShopBesideANeighbour();
         edge().powerOff(); // Or it would finish the move.
@@ -72,8 +87,15 @@ class WrongRouteTest extends Incident {
     }
 
     private AppTenure.State startOn(BoxMachine other) {
+        return startOn(other, other.agent().box().gate().tenures().getFirst().slot());
+    }
+
+    private AppTenure.State startOn(BoxMachine other, int slot) {
         Gate gate = other.agent().box().gate();
-        var tenure = gate.tenures().getFirst();
+        var tenure = gate.tenures().stream()
+                .filter(held -> held.slot() == slot)
+                .findFirst()
+                .orElseThrow();
         var route = new Route(
                 SHOP, shopsApp().ref(), tenure.slot(), tenure.generation(), tenure.generation(), Long.MAX_VALUE);
         var state = new CompletableFuture<AppTenure.State>();
