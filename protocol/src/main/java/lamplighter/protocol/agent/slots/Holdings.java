@@ -62,6 +62,9 @@ public final class Holdings {
     /** A claim hangs once it has had no verdict for this many times the wait before a call is sent again. */
     private static final int HANGING_IN_RESENDS = 8;
 
+    /** Whatever keeps a claim from its verdict for this long, the rest of the deadline is for a standby. */
+    private static final Duration CLAIM_OVERDUE = Deadlines.REBOUND.dividedBy(3);
+
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;
 
@@ -194,8 +197,12 @@ public final class Holdings {
         boolean toBlame = context.elapsed(beatsSteadySince.orLater(health.bindingThrottledAt()), hanging)
                 && claims.values().stream()
                         .anyMatch(claim -> throttled ? claim.isWritingInVainFor(hanging) : claim.isCallingFor(hanging));
+        // The waits above grow with a brown-out and with a throttle, and the deadline does not.
+        boolean overdue = context.elapsed(beatsSteadySince, hanging)
+                && claims.values().stream().anyMatch(claim -> claim.hangsFor(CLAIM_OVERDUE));
         // One late beat must not take it back, or standbys would hand their slots to a box that cannot claim them.
         claimHangs = toBlame
+                || overdue
                 || (claimHangs && claims.values().stream().anyMatch(claim -> claim.isCallingFor(BucketHealth.OUTAGE)));
         return claimHangs
                 || access.isStuck()

@@ -187,6 +187,19 @@ class ReleaseThroughTheBeatTest extends Incident {
     }
 
     @Test
+    void andSoDoesAReleasedSlotInABrownOut() {
+        open(4, 1, SLOTS, Settings.DEFAULT);
+        fleet.store().slow(seconds(0.5), FOR_GOOD);
+        runFor(20);
+        fleet.boxes().getFirst().uplink().throttle("put apps/", FOR_GOOD);
+        BoxMachine drained = fleet.boxes().getLast();
+        fleet.operator().drain(drained.name());
+        runUntil(() -> !serves(drained));
+
+        assertThat(runUntil(() -> slotsServed() == SLOTS)).isLessThan(45);
+    }
+
+    @Test
     void theBoxKeepsItsOtherSlotsAndTakesThatOneBackWhenItCanWriteAgain() {
         open(3, 1, SLOTS, Settings.DEFAULT.withRebalance(false));
         BoxMachine stuck = owner();
