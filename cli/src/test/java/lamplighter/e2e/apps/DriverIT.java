@@ -284,6 +284,9 @@ class DriverIT {
                 () -> edge.request("POST", "shop.test", "/"),
                 Thread.ofPlatform().daemon()::start);
         box.awaitLog("the lease lapsed");
+        // That is logged before the box gives its requests back. One that a box takes with it rightly gets 502.
+        await().atMost(PATIENCE).until(() -> edge.metric("lamplighter_edge_dark_slots") > 0);
+        await().atMost(PATIENCE).until(() -> reply.isDone() || edge.metric("lamplighter_edge_held_requests") == 1);
         box.kill();
         cluster.store().signal("CONT");
 
