@@ -18,8 +18,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
@@ -33,13 +35,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each test wakes a real app, which has a child that daemonizes, and then does something to its box. The app's own
  * record must show that it never ran in two places at once.
  *
  * <p>Tests that wait for a lease to end have a short one. The others come last, and have a long one: no timer then races what they
- * are about, however slow the machine is.
+ * are about, however slow the machine is. Their faults also come under the short lease, where either outcome of that race must be safe.
  */
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -150,7 +154,24 @@ class GuardIT {
     @Test
     @Order(LAST)
     void drainFinishesRequestsClosesStreamsAndFailsNothing() throws Exception {
-        Scene scene = wakeUnderALongLease("drained.test");
+        assertDrainFailsNothing(wakeUnderALongLease("drained.test"));
+    }
+
+    @Test
+    void soDoesOneUnderAShortLeaseUnlessThatLapses() throws Exception {
+        Scene scene = wake("drained-in-haste.test");
+        int logged = scene.box().log().length();
+        try {
+            assertDrainFailsNothing(scene);
+        } catch (AssertionError | ExecutionException failure) {
+            if (!scene.box().log().substring(logged).contains("the lease lapsed")) {
+                throw failure;
+            }
+            assertMovesCleanly(scene);
+        }
+    }
+
+    private static void assertDrainFailsNothing(Scene scene) throws Exception {
         long guard = scene.guard().pid();
         var slow = CompletableFuture.supplyAsync(
                 () -> edge.request("GET", scene.app(), "/slow/2000"),
@@ -208,6 +229,39 @@ class GuardIT {
         assertThat(scene.box().awaitExit()).isOne();
         scene.box().awaitLog("exiting, because its guard stopped answering");
         assertMovesCleanly(scene);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"KILL", "STOP"})
+    void underAShortLeaseAnAgentThatLosesItsGuardExitsOrReplacesIt(String signal) {
+        Scene scene = wake("unguarded-by-" + signal.toLowerCase(Locale.ROOT) + ".test");
+        int logged = scene.box().log().length();
+
+        Daemon.signal(signal, List.of(scene.guard()));
+
+        await().atMost(PATIENCE)
+                .until(() -> !scene.box().process().isAlive()
+                        || scene.box().log().substring(logged).contains("Starting a new guard"));
+        Probe.awaitGone(scene.pids());
+        Probe.awaitGone(List.of(scene.guard().pid()));
+        if (scene.box().process().isAlive()) {
+            probe.awaitRunning(scene.app(), generation(edge.served(scene.app())));
+            probe.assertNeverRanTwiceAtOnce(scene.app());
+        } else {
+            assertThat(scene.box().awaitExit()).isOne();
+            assertMovesCleanly(scene);
+        }
+    }
+
+    @Test
+    void underAShortLeaseAKilledAgentsAppsMoveCleanly() {
+        Scene scene = wake("killed-in-haste.test");
+        Stream.of("TERM", "INT", "HUP").forEach(name -> Daemon.signal(name, List.of(scene.guard())));
+
+        scene.box().kill();
+
+        assertMovesCleanly(scene);
+        Probe.awaitGone(List.of(scene.guard().pid()));
     }
 
     @Test
@@ -294,8 +348,15 @@ class GuardIT {
     @Test
     @Order(LAST)
     void boxWhoseHealthCommandFailsGivesUpItsApps() throws IOException {
-        Scene scene = wakeUnderALongLease("sick.test");
+        assertSickBoxGivesUpItsApps(wakeUnderALongLease("sick.test"));
+    }
 
+    @Test
+    void soDoesOneUnderAShortLease() throws IOException {
+        assertSickBoxGivesUpItsApps(wake("sick-in-haste.test"));
+    }
+
+    private static void assertSickBoxGivesUpItsApps(Scene scene) throws IOException {
         Files.createFile(dir.resolve("sick-" + scene.box().name()));
 
         assertMovesCleanly(scene);

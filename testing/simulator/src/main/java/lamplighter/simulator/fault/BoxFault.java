@@ -2,10 +2,8 @@ package lamplighter.simulator.fault;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiConsumer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
-import lamplighter.simulator.fleet.ModelApps;
 import lamplighter.simulator.kernel.MachineClock;
 
 /** What befalls boxes. */
@@ -49,6 +47,8 @@ public enum BoxFault implements Fault {
     SLOW_LINKS,
     /** On one box or on all, handovers must wait for a quiet moment, and rebalancing finds none. */
     LONG_REQUESTS,
+    /** On one box or on all, visitors leave while their apps are still at work. */
+    VISITORS_HANG_UP,
     /** On one box or on all, apps ask to be tried elsewhere. */
     STARTS_FAIL,
     /** SIGUSR2 to one box or to all, again and again. */
@@ -148,11 +148,10 @@ public enum BoxFault implements Fault {
                 box.isolate(schedule.faultLength(2, 60));
                 box.uplink().cut(schedule.faultLength(2, 60));
             }
-            case LONG_REQUESTS -> {
-                BiConsumer<ModelApps, Duration> kind =
-                        random.nextBoolean() ? ModelApps::holdLongRequests : ModelApps::loseVisitors;
-                oneOrAll(schedule).forEach(box -> kind.accept(box.agent().apps(), schedule.faultLength(2, 60)));
-            }
+            case LONG_REQUESTS ->
+                oneOrAll(schedule).forEach(box -> box.agent().apps().holdLongRequests(schedule.faultLength(2, 60)));
+            case VISITORS_HANG_UP ->
+                oneOrAll(schedule).forEach(box -> box.agent().apps().loseVisitors(schedule.faultLength(2, 60)));
             case STARTS_FAIL ->
                 oneOrAll(schedule).forEach(box -> box.agent().apps().failStarts(schedule.faultLength(2, 60)));
             case UPGRADE -> {

@@ -2,11 +2,14 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.FleetSpec;
+import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.StoreQuirk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,40 @@ class BindingListingTest extends Incident {
         runFor(60);
 
         assertThat(reads).hasValue(0);
+    }
+
+    /** A listing that overlaps a commit has another tag, which is rightly checked. */
+    @Test
+    void oneThatCommitsReadsOnlyABindingThatItHasJustWritten() {
+        open(6, 1, 60, Settings.DEFAULT.withRebalance(false));
+        var writtenAt = new HashMap<String, Long>();
+        var needless = new ArrayList<String>();
+        var commits = new AtomicInteger();
+        runFor(30);
+        fleet.boxes()
+                .forEach(box -> box.process()
+                        .trap(
+                                point -> {
+                                    String key = point.substring(point.indexOf(' ') + 1);
+                                    if (point.startsWith("put apps/")) {
+                                        writtenAt.put(key, fleet.world().now());
+                                        commits.incrementAndGet();
+                                    } else if (point.startsWith("get apps/")
+                                            && secondsSince(writtenAt.getOrDefault(key, 0L)) > 2) {
+                                        needless.add(key);
+                                    }
+                                    return false;
+                                },
+                                () -> {}));
+
+        for (int number = 0; number < 60; number++) {
+            await(send(SimulatedFleet.hostname(number), true));
+            runFor(1);
+        }
+        runFor(30);
+
+        assertThat(commits).hasValueGreaterThanOrEqualTo(60);
+        assertThat(needless).isEmpty();
     }
 
     @ParameterizedTest
