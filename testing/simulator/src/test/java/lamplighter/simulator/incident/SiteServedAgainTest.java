@@ -29,18 +29,8 @@ class SiteServedAgainTest extends Incident {
     @Test
     void itsHostnamesAreServedWithinSecondsOfTheLease() {
         openATenth();
-        List<String> lost = loseASite();
-        long began = fleet.world().now();
-        EdgeMachine edge =
-                fleet.edges().stream().filter(Machine::isPowered).findFirst().orElseThrow();
-        var served = new AtomicInteger();
-        runFor(3);
 
-        lost.forEach(hostname -> visitUntilServed(edge, hostname, served));
-        runUntil(() -> served.get() == lost.size());
-
-        assertThat(lost).hasSizeGreaterThan(SLOTS / 4);
-        assertThat(secondsSince(began)).isLessThan(10.5);
+        assertThat(secondsToServeALostSite()).isLessThan(10.5);
     }
 
     @Test
@@ -50,11 +40,21 @@ class SiteServedAgainTest extends Incident {
         runFor(10);
         fleet.boxes().forEach(this::countCatalogReads);
 
-        loseASite();
-        runFor(15);
-        everythingIsServed();
-
+        assertThat(secondsToServeALostSite()).isLessThan(10.5);
         assertThat(catalogReads).hasValue(0);
+    }
+
+    private double secondsToServeALostSite() {
+        List<String> lost = loseASite();
+        assertThat(lost).hasSizeGreaterThan(SLOTS / 4);
+        long began = fleet.world().now();
+        EdgeMachine edge =
+                fleet.edges().stream().filter(Machine::isPowered).findFirst().orElseThrow();
+        var served = new AtomicInteger();
+        runFor(3);
+        lost.forEach(hostname -> visitUntilServed(edge, hostname, served));
+        runUntil(() -> served.get() == lost.size());
+        return secondsSince(began);
     }
 
     private void openATenth() {
