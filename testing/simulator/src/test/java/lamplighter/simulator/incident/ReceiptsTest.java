@@ -33,6 +33,10 @@ class ReceiptsTest extends Incident {
         } else {
             box.powerOff();
         }
+        // A warden may hear of its seal, and write the roster, before this test next looks.
+        allBut(box)
+                .forEach(other ->
+                        other.process().trap(("put beats/" + box.name())::equals, () -> holdUp("put roster", 5)));
         runUntil(life::isSealed);
         holdUp("put roster", 5);
         runUntilShopLeaves(box);
