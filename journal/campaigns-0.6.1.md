@@ -27,7 +27,7 @@ The large campaign was stopped to free its memory for a replay. Three such seeds
 | 92000012 | `Recovers` | Dark after a `recover`, like G200. It was not replayed. | Open |
 | 9503134 | `DeathKnownIn45` | [G615](bugs/G615-old-address-halts-a-recovered-fleet.md): the roster was there, and an edge halted a sound fleet. | Open |
 | 96000042 at ad304d0d | `Recovers` | G200, with `restore`. The faults ended at 408 s, one run ended at 499 s, and the next was 37 s old at the check. | Open |
-| 96000040 at ad304d0d | `Recovers` | Not G200. Its one `restore` ended at 252 s, and every slot was claimed by 291 s. The check ran from 316 to 346 s, and 128 hostnames stayed dark. The one named got `BUCKET_AWAY`, and its app never started. | Open; cause unknown |
+| 96000040 at ad304d0d | `Recovers` | Not G200. Its one `restore` ended at 252 s, and every slot was claimed by 291 s. The check ran from 316 to 346 s, and 128 hostnames stayed dark. The one named got `BUCKET_AWAY`, and its app never started. | [Traced and fixed](lost-site.md#three-old-failures) |
 | 96000046 at ad304d0d | `Recovers` | Like G200, with one `restore` of 130 s. It ended at 304 s, 87 s after the faults, and claims went on until a second before the check failed, at 346 s. | Open |
 | 9610430 at 3b19d6f6 | `StartsKillNothing` | An app was told to give way at 190 s, and was still there over 11 s later. Meanwhile the box started apps of 194 and 240 MiB. | Open; cause unknown |
 | 6200360 | | Unknown | It failed once on an earlier commit, and could not be reproduced. |
@@ -60,7 +60,7 @@ All are at d713c93c, which has three changes to the protocol that were later und
 | 9717427, 9712147 | `DefinitionsHold` | The checker's [errors](immutable-versions.md#tests), about apps that were deleted. |
 | 9711030, 9712680, 9717243 | `BlameHasCause` | Not traced. Earlier such seeds were [K70](bugs/K70-innocent-app-is-held-back.md). |
 | 9706514 | `BystandersUndisturbed` | Not traced. An app was stopped beside two handovers of others. |
-| 9716152 | `ReboundIn60` | Not traced. A slot with no last owner was not claimed in 60 s. |
+| 9716152 | `ReboundIn60` | [Traced and fixed](lost-site.md#three-old-failures). A slot with no last owner was not claimed in 60 s. |
 
 ## What 0.6.0 left open
 

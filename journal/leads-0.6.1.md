@@ -41,7 +41,7 @@ Each was seen once or only by reading, and has no test. The likeliest harm comes
 | `dumb-init npm start` lost 13 of 14 last commits. | [G410](bugs/G410-kept-handler-gets-a-second-sigterm.md), or dumb-init's own second signal |
 | With `--without-cgroups`, an app beneath dumb-init or `tini -g` is never served, probably because it leaves the process group. | `PlainEnclosures` |
 | By reading: idle two-way streams keep their room, which might give an echo a 504. And the data that G561 now keeps may widen G441. | `UploadRoom`, `StrandedSockets` |
-| Seeds whose cause is unknown: 96000040, 9610430, 9706514 and 9716152. | [The campaigns](campaigns-0.6.1.md) |
+| Seeds whose cause is unknown: 9610430 and 9706514. | [The campaigns](campaigns-0.6.1.md) |
 | By reading: a reader that closes its input at SIGTERM and lives on blocks its writer, since the guard holds the pipe. | G625 |
 | By reading: `set image=TAG` just after the first start, and then a failed deploy of a broken push, leaves a sleeping app dark. | G481 |
 | By reading: damage that a backup meets late gets little or no wait, since all slots share one clock. | `RepairedSlots.firstLoss` |

@@ -21,3 +21,5 @@ but makes two paths, one of which hardly ever runs. That was not built.
 Its effect on a failover was not measured.
 
 **Test.** `TlsTest.aCertificateWithAnotherKindOfKeyIsAccepted`.
+
+**Since 0.7.0** BoringSSL is tried first, because the JDK's TLS [slowed a lost site](../lost-site.md).

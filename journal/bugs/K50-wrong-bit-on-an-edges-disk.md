@@ -25,3 +25,5 @@ and an app whose move has stopped it here is refused even while its old state re
 An app with neither state nor a definition that came to its box in the seconds before an outage [stays dark for the ride](K33-gaps-in-a-ride-out.md).
 
 **Tests.** `WrongRouteTest`. `KnownGapsTest.anAppThatIsAddedAsAnOutageBeginsWakesInTheRide` shows that cost, and is expected to fail.
+
+**Since 0.7.0** heirs [no longer wait for this read](../lost-site.md).

@@ -11,7 +11,9 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -157,6 +159,33 @@ class TlsTest {
 
         assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
         assertThat(server.connections).hasSize(before + 2);
+    }
+
+    @Test
+    @Timeout(60)
+    void aBurstOfCallsWaitsForConnectionsAndABeatDoesNot() {
+        var client = client(server.endpoint("https://localhost"), authority);
+        assertThat(client.delete()).isEqualTo(new DeleteResult.Deleted());
+        int before = server.connections.size();
+        var results = new ArrayList<CompletableFuture<DeleteResult>>();
+
+        List<Integer> waiting = client.call((s3, done) -> {
+            s3.favour("beats/a");
+            Function<String, Integer> delete = key -> {
+                var result = new CompletableFuture<DeleteResult>();
+                results.add(result);
+                s3.delete(key, result::complete);
+                return s3.callsWaiting();
+            };
+            int afterBurst = IntStream.range(0, 200)
+                    .map(slot -> delete.apply("apps/" + slot))
+                    .reduce(0, (_, last) -> last);
+            done.accept(List.of(afterBurst, delete.apply("beats/a")));
+        });
+
+        assertThat(waiting.getFirst()).isPositive().isEqualTo(waiting.getLast());
+        assertThat(results).allMatch(result -> result.join() instanceof DeleteResult.Deleted);
+        assertThat(server.connections.size() - before).isLessThan(200);
     }
 
     @Test

@@ -1,0 +1,83 @@
+# Undoing 0.6.1's damage to a mass failover
+
+## The problem
+
+Three of 0.6.1's fixes made a failover dearer, and none had been timed alone. A lost site of 600 boxes was rebound as soon as before, so no test noticed,
+but it was dark for [18 s in a drill](costs-0.6.1.md#other-faults-among-600-processes-at-b2d95e05), and 20 to 27 s in the simulator.
+
+- [K50](bugs/K50-wrong-bit-on-an-edges-disk.md): an app with neither state nor a definition starts only once its box has found it in the catalog. Heirs read that after the claim, in the
+  commits' lane, which the failover's own throttles cut to a request in two seconds.
+- [G108](bugs/G108-store-with-a-p521-certificate-is-refused.md) moved the store's client to the JDK's TLS, which is slow without the optimising compiler.
+- Each of up to 512 calls opened a connection on the thread that beats. A stall closed the idle ones, and sent a copy, which opened another. In an independent review, a starved lone survivor made 1,409 of 6,814 claims in 70 s.
+
+## What each change gained
+
+All are `scenarios/site.json`: 200 of 600 boxes lose power. Times are in seconds, and each row includes those above it.
+The simulator ran seed 40, and sees neither CPU nor TLS. A drill is `bin/lamplighter drill scenarios/site.json --seed fresh --boxes-per-process 1`, on 32-core AMD EPYC VMs that ran nothing else.
+
+| | simulated: dark p99 | requests a second before the loss | drill: dark p99 | all rebound | boxes' cores before the loss |
+|---|---|---|---|---|---|
+| 0.6.0 (b00c8daf) | | | 12.51, 13.85\*, 12.21 | 10.71, 12.41\*, 10.56 | 13, 13, 12 |
+| 0.6.1 | 19.92, with a quarter of the samples missing | 1,340 | not run | | |
+| 1. Standbys read the catalog, in the claims' lane | 8.65 | 1,332 | not run | | |
+| 2. Handshakes are rationed | | | **over 30**, with broken deadlines and six healthy boxes sealed | 111 | 23 |
+| 3. BoringSSL, and one read for all of a box's slots | 8.30 | 571 | **over 30**; p50 15.3 | 23.67 | 14 |
+| 4. An index of a small catalog, in place of that read | not run | | 15.46\*, 15.09, 13.19 | 12.62\*, 12.19, 11.39 | 15, 12, 15 |
+
+\* The VM's cores waited over 400 s in all for its host's. One more run of row 3 waited 4,900 s, and was stopped before it gave a figure.
+
+Row 4 shared a VM with 0.6.0's third run, row 3 with its second, and row 2 with its first. **The goal of 1.5 s over 0.6.0 was met in one run of three.** By medians the gap is 2.6 s.
+Row 4 broke no promise and sealed no healthy box. It failed 1, 8 and 0 reads of bystanders, where 0.6.0 failed none.
+
+The ration was not timed by itself, and neither was a starved lone survivor.
+
+## What went wrong on the way
+
+**The simulator said that change 1 was enough.** But 600 boxes on one machine are short of CPU as soon as a site falls, and a request costs a young agent about 6 ms.
+So what counts there is the number of requests, and the reads ahead doubled those that come before the seal. Calls slowed, boxes took that for a brown-out, and paced their claims down:
+the last came 9.5 s after the roster. Moving work earlier did not help. Removing it did.
+
+**What is left** is mostly after the claim: 3.2 to 4.3 s at p50, against 2.0 to 3.1 s. The likely cause is [K58](bugs/K58-undone-claim-is-made-twice.md)'s beat between a claim and its first start,
+about 1,700 more requests at the worst moment. A standby could state its intent while the lease runs out. That was not built.
+
+## The rules
+
+**A standby reads the catalog behind its claims** (`SlotCatalog`), and not at all on a strained bucket, where the claims need every turn for the 60 s. What it learns holds until an app's next fence, as before.
+
+**A box that has read a catalog of up to eight pages keeps a hash of each app and slot** (`CatalogIndex`), 320 kB for 40,000 apps. Fences are versions of the catalog, so the index stands for an app until that is fenced above the index's version.
+Only live rows count: a deletion's fence has the version of a row that is still there. Larger catalogs, and boxes that have woken no such app, rely on the standby's read. Their lost site was not drilled.
+
+**Handshakes get a third of the thread** (`Handshakes`), by the time that the last one took it.
+
+| option | why not |
+|---|---|
+| At most 64 calls | In a brown-out that allows 116 calls a second, and breaks the 60 s. |
+| Two handshakes in flight | A silent store holds both for seconds, and a distant one allows about ten a second. |
+| Queueing calls in the client | The protocol takes the wait for the bucket's, and sends copies. So a lane stops while a few calls wait for a connection. |
+
+A box's own beat never waits, and a busy node keeps a connection for it. A timer that fires over 100 ms late neither closes connections nor resends a paced call.
+
+**BoringSSL is tried first** (`StoreTls`). Netty cannot make it accept P-521 or Ed25519 keys, so a store that refuses its handshake gets the JDK's TLS. That is a second path, which G108 had avoided at the cost above.
+
+## Three old failures
+
+| seed | cause | outcome |
+|---|---|---|
+| 9716152 at d713c93c | A slot was released to an heir whose bindings alone were throttled, in a brown-out. A throttle excuses a hanging claim, and the test of being stuck grows with both, to 55 s. | An heir now calls in standbys once any claim has had no verdict for 20 s. With only that added, the seed passes, and the slot is claimed after 31 s. |
+| 96000040 at ad304d0d | K50's read, starved in the commits' lane after a restore: 545 starts gave up on the catalog during the last check, the named one among them. | With those reads in the claims' lane from the start of the check, none does, and the seed passes. |
+| `load-and-check`, seed 71 | Its record was not kept. [The lead](leads-0.6.1.md) blames a checker that ignored writes to a move's target. | Not reproduced. |
+
+Opening every late slot to all boxes was weighed for the first. A warden cannot tell an unclaimed slot from one that its owner has yet to release, and every box would read both.
+Standbys can take nothing from a member, so the models of claims are as they were.
+
+## Eased tests
+
+| test | now |
+|---|---|
+| `GuardIT` | Its five faults come under the lease of 4 s too, and either safe outcome passes. |
+| A long drain | `LongDrainIT` joins an edge and a box. The three tests in `QuietMomentTest` demanded a mechanism that has gone. |
+| `BindingListingTest`, `LONG_REQUESTS` | One test has commits again. Visitors who hang up are a fault of their own. |
+| `Recovers` | Unchanged. A lone box with eight cores needs 125 s to start 40,000 simulated apps, so 30 s cannot hold. Its three large seeds were not replayed. |
+| `BystandersUndisturbed` | Unchanged. Both excuses need a path that is truly faulty, and `wasGivenUp` only narrows one. Without them, a box could not give up a slot that it cannot write. |
+| `LibraryIT` | Unchanged. The halt has about 50 ms before the kernel's timer, which no loaded machine promises. `LastResortTest` demands status 70 of the real halt. |
+| `HotAppTest` | Unchanged. Seven seeds of eight try the move. Why the eighth does not is unknown. |
