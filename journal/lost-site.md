@@ -20,7 +20,7 @@ The simulator ran seed 40, and sees neither CPU nor TLS. A drill is `bin/lamplig
 | 0.6.0 (b00c8daf) | | | 12.51, 13.85\*, 12.21 | 10.71, 12.41\*, 10.56 | 13, 13, 12 |
 | 0.6.1 | 19.92, with a quarter of the samples missing | 1,340 | not run | | |
 | 1. Standbys read the catalog, in the claims' lane | 8.65 | 1,332 | not run | | |
-| 2. Handshakes are rationed | | | **over 30**, with broken deadlines and six healthy boxes sealed | 111 | 23 |
+| 2. Handshakes are rationed | | | **over 30**, with six healthy boxes sealed, and 20 violations whose kinds were not kept | 111 | 23 |
 | 3. BoringSSL, and one read for all of a box's slots | 8.30 | 571 | **over 30**; p50 15.3 | 23.67 | 14 |
 | 4. An index of a small catalog, in place of that read | not run | | 15.46\*, 15.09, 13.19 | 12.62\*, 12.19, 11.39 | 15, 12, 15 |
 
@@ -34,8 +34,8 @@ The ration was not timed by itself, and neither was a starved lone survivor.
 ## What went wrong on the way
 
 **The simulator said that change 1 was enough.** But 600 boxes on one machine are short of CPU as soon as a site falls, and a request costs a young agent about 6 ms.
-So what counts there is the number of requests, and the reads ahead doubled those that come before the seal. Calls slowed, boxes took that for a brown-out, and paced their claims down:
-the last came 9.5 s after the roster. Moving work earlier did not help. Removing it did.
+So what counts there is the number of requests, and the reads ahead doubled those that come before the seal. Calls slowed, and boxes probably took that for a brown-out:
+at p99, a claim came 9.5 s after the roster. Moving work earlier did not help. Removing it did.
 
 **What is left** is mostly after the claim: 3.2 to 4.3 s at p50, against 2.0 to 3.1 s. The likely cause is [K58](bugs/K58-undone-claim-is-made-twice.md)'s beat between a claim and its first start,
 about 1,700 more requests at the worst moment. A standby could state its intent while the lease runs out. That was not built.
@@ -69,6 +69,8 @@ A box's own beat never waits, and a busy node keeps a connection for it. A timer
 
 Opening every late slot to all boxes was weighed for the first. A warden cannot tell an unclaimed slot from one that its owner has yet to release, and every box would read both.
 Standbys can take nothing from a member, so the models of claims are as they were.
+
+A campaign of 3,084 fresh small seeds from 51100000 then missed no deadline. Seed 51102920 failed `DefinitionsHold`, over a job's digest.
 
 ## Eased tests
 
