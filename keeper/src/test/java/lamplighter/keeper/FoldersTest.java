@@ -31,6 +31,9 @@ class FoldersTest extends WithMachine {
 
         assertThat(volume.mount().run(LIST)).isEqualTo(before);
         assertThat(volume.run("setpriv --reuid=70 --clear-groups cat db/a")).isEqualTo("secret");
+        assertThat(volume.run("unshare --mount sh -c 'mount --rbind . /mnt; stat -c %u:%g /mnt/db/a'"))
+                .as("where a runtime has bound it")
+                .isEqualTo("70:71");
         assertThat(volume.run("! setpriv --reuid=72 --clear-groups cat db/a")).contains("Permission denied");
     }
 
