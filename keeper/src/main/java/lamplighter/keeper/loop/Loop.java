@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loop implements Scheduler {
     private static final int EFD_NONBLOCK = 04000;
-    private static final long SPIN_NANOS = Long.getLong("spin", 50_000);
     private static final short POLLIN = 1;
     private static final int STACK_BYTES = 256 << 10;
 
@@ -74,7 +73,6 @@ public final class Loop implements Scheduler {
     private final Thread thread;
     private Consumer<Throwable> failed = _ -> {};
     private @Nullable Source source;
-    private long lastServed;
     private volatile boolean stopped;
 
     public Loop(String name) throws IOException {
@@ -179,12 +177,7 @@ public final class Loop implements Scheduler {
     private void await(int millis) {
         Source watched = source;
         memory.set(JAVA_INT, 8, watched == null ? -1 : watched.descriptor());
-        int ready = 0;
-        while (ready == 0 && millis != 0 && System.nanoTime() - lastServed < SPIN_NANOS) {
-            Thread.yield();
-            ready = calls.poll(memory.address(), 2, 0);
-        }
-        ready = ready == 0 ? calls.poll(memory.address(), 2, millis) : ready;
+        int ready = calls.poll(memory.address(), 2, millis);
         if (ready < 0 && ready != -Syscalls.EINTR) {
             throw new IllegalStateException("poll failed with error " + -ready);
         }
@@ -193,7 +186,6 @@ public final class Loop implements Scheduler {
         }
         if (ready > 0 && watched != null && memory.get(JAVA_SHORT, 14) != 0) {
             watched.ready();
-            lastServed = System.nanoTime();
         }
     }
 }
