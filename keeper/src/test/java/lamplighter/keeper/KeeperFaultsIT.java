@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,13 +22,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Real keepers are killed and paused while SQLite writes and a collector runs without rest. Each heir has an empty disk, and must find
- * every record that a gate let pass. {@code KEEPER_RUNS=200} makes it a long test.
+ * Real keepers are killed, paused and overtaken while SQLite writes and a collector runs without rest. Each heir has an empty disk, and must find
+ * every record that a gate let pass. {@code KEEPER_RUNS=60} makes it a long test.
  */
 class KeeperFaultsIT {
-    private static final int RUNS = Integer.parseInt(System.getenv().getOrDefault("KEEPER_RUNS", "4"));
+    private static final int RUNS = Integer.parseInt(System.getenv().getOrDefault("KEEPER_RUNS", "6"));
     private static final String VOLUME = "shop";
-    private static final int SAVES_BEFORE_A_FAULT = 8;
+    private static final int SAVES_BEFORE_A_FAULT = 6;
 
     private final List<AtomicInteger> confirmed = new ArrayList<>();
     private final AtomicInteger collections = new AtomicInteger();
@@ -43,25 +44,34 @@ class KeeperFaultsIT {
                         System.getenv()))) {
             collector.execute(
                     () -> collect(new VolumeStore(client.context(collector, (_, _) -> {}), new VolumeId(VOLUME))));
-            for (int run = 0; run < RUNS; run += 2) {
-                String journal = run % 4 == 0 ? "wal" : "delete";
-                try (var paused = new Run(store)) {
-                    paused.write(journal);
-                    paused.signal("STOP");
-                    try (var killed = new Run(store)) {
-                        killed.write(journal);
-                        // Its lease never ends, so it goes on as if its clock had stood still.
-                        paused.signal("CONT");
-                        assertThat(paused.volume.end().cause()).isEqualTo(FromKeeper.Cause.SUPERSEDED);
-                        killed.awaitSaves();
-                        killed.signal("KILL");
-                    }
-                }
+            for (int run = 0; run < RUNS; run += 3) {
+                pauseOvertakeAndKill(store, run % 2 == 0 ? "wal" : "delete");
             }
             new Run(store).close();
             System.out.printf(
                     "%d runs confirmed %d records beside %d collections%n",
-                    RUNS, confirmed.stream().mapToInt(AtomicInteger::get).sum(), collections.get());
+                    confirmed.size(),
+                    confirmed.stream().mapToInt(AtomicInteger::get).sum(),
+                    collections.get());
+        }
+    }
+
+    /** No lease ever ends, so each old owner goes on as if its clock had stood still. */
+    private void pauseOvertakeAndKill(StoreProcess store, String journal) throws IOException {
+        try (var paused = new Run(store)) {
+            paused.write(journal);
+            paused.signal("STOP");
+            try (var overtaken = new Run(store)) {
+                overtaken.write(journal);
+                paused.signal("CONT");
+                assertThat(paused.volume.end().cause()).isEqualTo(FromKeeper.Cause.SUPERSEDED);
+                // This opening races with saves, so one that was under way is refused.
+                try (var killed = new Run(store)) {
+                    assertThat(overtaken.volume.end().cause()).isEqualTo(FromKeeper.Cause.SUPERSEDED);
+                    killed.write(journal);
+                    killed.signal("KILL");
+                }
+            }
         }
     }
 
@@ -102,7 +112,7 @@ class KeeperFaultsIT {
             awaitSaves();
         }
 
-        void awaitSaves() {
+        private void awaitSaves() {
             int savesWanted = saves.get() + SAVES_BEFORE_A_FAULT;
             int collectionsWanted = collections.get() + 2;
             Machine.await("it has saved and been collected", () -> {
@@ -144,18 +154,21 @@ class KeeperFaultsIT {
             }
         }
 
-        /** Does what a box does before it lets a reply leave. */
+        /** Does what a box does before it lets a reply leave, for a new reply every few milliseconds. */
         private void confirm(Counters counters, AtomicInteger records) {
-            int held = 0;
-            long awaited = 0;
+            record Held(int records, long written) {}
+            var replies = new ArrayDeque<Held>();
             while (!closed) {
-                if (counters.saved() >= awaited) {
-                    saves.addAndGet(held > records.getAndSet(held) ? 1 : 0);
-                    held = (int) writer.printed().chars().filter(c -> c == '#').count();
-                    awaited = counters.written();
-                    volume.send(new ToKeeper.Save(volume.handle, awaited));
+                int committed =
+                        (int) writer.printed().chars().filter(c -> c == '#').count();
+                replies.add(new Held(committed, counters.written()));
+                volume.send(new ToKeeper.Save(volume.handle, replies.getLast().written()));
+                int before = records.get();
+                while (!replies.isEmpty() && replies.getFirst().written() <= counters.saved()) {
+                    records.set(replies.remove().records());
                 }
-                LockSupport.parkNanos(1_000_000);
+                saves.addAndGet(records.get() > before ? 1 : 0);
+                LockSupport.parkNanos(5_000_000);
             }
         }
     }
