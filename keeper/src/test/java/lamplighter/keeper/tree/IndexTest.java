@@ -251,7 +251,7 @@ class IndexTest {
         RegularFile file = stored.create("a");
         for (int round = 1; round <= 2; round++) {
             for (int i = 0; i < 50_000; i++) {
-                stored.write(file, 4L * i + 2 * round, new byte[] {(byte) round});
+                stored.write(file, 4L * i + 2L * round, new byte[] {(byte) round});
             }
             assertThat(stored.tree.changes.ranges.of(file)).hasSizeLessThan(33_000);
             Tree again = stored.read(stored.index.cut(stored)).tree();
