@@ -23,8 +23,8 @@ class KnownIssuesTest(unittest.TestCase):
     """A test that begins to pass fails the build, and cannot then be taken out while its issue is listed."""
 
     def setUp(self) -> None:
-        """Reads the page."""
-        self.page = (ROOT / "docs/known-issues.md").read_text()
+        """Reads the pages. A limit is an issue that has no fix."""
+        self.page = "".join((ROOT / "docs" / name).read_text() for name in ("known-issues.md", "limits.md"))
         self.tested = expected_failures()
 
     def test_each_known_issue_has_an_expected_failure(self) -> None:
