@@ -6,7 +6,7 @@
 
 **Cause.** Only the groups that the guard had started were tied to its death. The rest was left to the switch, which is frozen with the box.
 
-**It is [ended for commands](#hearing-of-each-group), and narrowed for drivers.**
+**It is [ended for a command's daemons](#hearing-of-each-group), and narrowed for drivers and for a shell's jobs.**
 
 **First fix.** The guard also ties the groups that a command's or a driver's run has made: when the app is ready, and every 5 s. That covers a daemon from then on, also if the switch is killed along with the guard ([G10](G10-kill-by-name-leaves-two-copies.md)). Still open are a group that is younger than the last look, those beyond 16 in one run, and a driver's app in a group that no process of the run leads.
 
@@ -32,8 +32,8 @@ A seccomp filter now makes a command's `setsid` and `setpgid` wait for the guard
 
 The plan had been a PID namespace for each run. That needs root, and changes the numbers that apps see, which their pid files, their names for temporary files and our own tests rely on. The filter needs no privilege, and changes no call's result.
 
-**Costs.** Those two calls wait for a thread of the guard's, and a signal can interrupt that wait. An app cannot add a seccomp listener of its own, since Linux allows one. Each living group takes two descriptors, up to 4,096 groups.
+**Costs.** Those two calls wait for a thread of the guard's, and [a signal can interrupt that wait](signal-interrupts-setpgid.md). An app cannot add a seccomp listener of its own, since Linux allows one. Each living group takes two descriptors, up to 4,096 groups.
 
-**Left.** A driver's daemon inherits no filter from the guard. The filter does not know the calls of a 32-bit program, and is refused beneath a manager that has a listener. The guard's looks remain for those.
+**Left.** A driver's daemon inherits no filter from the guard. The filter lets a `setpgid` pass that names a process, does not know the calls of a 32-bit program, and is refused beneath a manager that has a listener. The guard's looks remain for those.
 
 **Tests.** `LeftoversIT.evenADaemonThatHasOnlyJustStarted`, as root and not. The tests of the other ways to kill a daemon need one that is not tied, so their boxes now run beneath a listener. So does `andOneThatTheGuardCannotHearOf`, which is expected to fail.

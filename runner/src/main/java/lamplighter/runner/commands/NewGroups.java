@@ -16,7 +16,7 @@ import lamplighter.runner.linux.Tether;
 import lamplighter.runner.run.Enclosure;
 
 /**
- * Puts each process group that a command makes on a {@link Tether} before the group exists. So all of an app dies with its guard,
+ * Puts each process group that a {@link GroupFilter} announces on a {@link Tether} before the group exists. So it dies with its guard,
  * even while the box's own cgroup is frozen and no program of the box can run.
  */
 final class NewGroups {

@@ -10,8 +10,11 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 
 /**
- * A seccomp filter that makes {@code setsid} and {@code setpgid} wait until this process has heard of them (seccomp_unotify(2)). It changes
- * no call's outcome, but that a signal may interrupt the wait. Once this process is dead, both calls fail.
+ * A seccomp filter that makes {@code setsid} and {@code setpgid(0, ...)} wait until this process has heard of them (seccomp_unotify(2)). It
+ * changes no call's outcome, but that a signal may interrupt the wait. Once this process is dead, both calls fail.
+ *
+ * <p>A {@code setpgid} that names a process does not wait. Its caller is often a supervisor, for which any child's exit would fail it with
+ * EINTR. The others are made just after a fork, when a process has no children and no timers.
  */
 public final class GroupFilter {
     private static final Libc SYSCALL = new Libc("syscall");
@@ -41,11 +44,12 @@ public final class GroupFilter {
     private static final int RET_USER_NOTIF = 0x7fc00000;
     private static final int RET_ALLOW = 0x7fff0000;
 
+    /** In a struct seccomp_data. */
+    private static final int FIRST_ARGUMENT = 16;
+
     // In a struct seccomp_notif, and then in a struct seccomp_notif_resp.
     private static final int NOTICE_BYTES = 80;
     private static final int THREAD = 8;
-    private static final int CALL = 16;
-    private static final int FIRST_ARGUMENT = 32;
     private static final int ANSWER_BYTES = 24;
     private static final int ANSWER_FLAGS = 20;
 
@@ -59,10 +63,12 @@ public final class GroupFilter {
     public static Optional<GroupFilter> install() {
         long[] steps = {
             step(LOAD_WORD, 0, 0, Integer.BYTES),
-            step(JUMP_IF_EQUAL, 0, 4, ARCHITECTURE),
+            step(JUMP_IF_EQUAL, 0, 6, ARCHITECTURE),
             step(LOAD_WORD, 0, 0, 0),
-            step(JUMP_IF_EQUAL, 1, 0, SETSID),
-            step(JUMP_IF_EQUAL, 0, 1, SETPGID),
+            step(JUMP_IF_EQUAL, 3, 0, SETSID),
+            step(JUMP_IF_EQUAL, 0, 3, SETPGID),
+            step(LOAD_WORD, 0, 0, FIRST_ARGUMENT),
+            step(JUMP_IF_EQUAL, 0, 1, 0),
             step(RETURN, 0, 0, RET_USER_NOTIF),
             step(RETURN, 0, 0, RET_ALLOW)
         };
@@ -92,14 +98,8 @@ public final class GroupFilter {
             }
             int caller = (int) Counters.of(Path.of("/proc/" + notice.get(JAVA_INT, THREAD)), "status")
                     .get("Tgid:");
-            int named = notice.get(JAVA_INT, CALL) == SETPGID ? notice.get(JAVA_INT, FIRST_ARGUMENT) : 0;
-            // A process can name only itself or a child. Any other number is an error, or belongs to a PID namespace.
-            boolean namesAChild = named > 0
-                    && ProcessStat.of(named)
-                            .filter(stat -> stat.parent() == caller)
-                            .isPresent();
             if (caller > 0) {
-                leader.accept(namesAChild ? named : caller);
+                leader.accept(caller);
             }
             MemorySegment answer = arena.allocate(ANSWER_BYTES, Long.BYTES);
             answer.set(JAVA_LONG, 0, notice.get(JAVA_LONG, 0));
