@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,39 @@ class UpIT {
         TestImages.assumeContainersCanRun();
         followTheTour("--app-runtime", "runc");
         assertThat(dir.resolve("demo/box-1/images")).isDirectory();
+    }
+
+    @Test
+    void anAppHasItsWholeStopTimeoutThoughAnotherBoxIsPaused() throws IOException {
+        TestImages.assumeContainersCanRun();
+        Path images = Files.createDirectories(dir.resolve("demo/images"));
+        TestImages.sh("""
+                skopeo copy -q "oci:$2:express" "oci:$1/slow:app"
+                umoci config --image "$1/slow:app" --config.cmd node --config.cmd=-e --config.cmd '
+                  require("http").createServer((_, reply) => reply.end(`"${process.env.LAMPLIGHTER_BOX}"`)).listen(process.env.PORT);
+                  process.on("SIGTERM", () => setTimeout(() => (console.log("saved"), process.exit()), 12000 * (process.env.SLOW ?? 0)))'
+                """, images, TestImages.layout());
+        Daemon up = up("up.log", "--hostnames", "1", "--app-image", "oci:%s/slow:app".formatted(images));
+        try {
+            List<String> withItsVariables = List.of("sh", "-c", ". demo/env && exec \"$@\"", "sh");
+            var operator = new Launcher(dir, Map.of(), withItsVariables);
+            assertThat(operator.run("apps", "deploy", SAMPLE, "stop-timeout=1m", "env.SLOW=1")
+                            .exit())
+                    .isZero();
+            String box = up.served(SAMPLE).asText();
+            Path log = dir.resolve("demo/logs/%s.log".formatted(box));
+            int earlier = Files.readString(log).length();
+            String other = Files.readString(dir.resolve(box.equals("box-1") ? "demo/box-2.pid" : "demo/box-1.pid"));
+            Daemon.signal(
+                    "STOP",
+                    ProcessHandle.of(Long.parseLong(other.strip())).stream().toList());
+
+            assertThat(up.terminate()).isZero();
+
+            assertThat(Files.readString(log).substring(earlier)).contains("saved");
+        } finally {
+            up.powerOff();
+        }
     }
 
     private void followTheTour(String... flags) {

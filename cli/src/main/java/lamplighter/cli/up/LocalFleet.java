@@ -70,6 +70,9 @@ final class LocalFleet {
                     List.of("--data", data, "--drain-timeout", "2s", "--secret-key-file", key.toString()));
             flags.addAll(appFlags);
             boxes.add(startNode("box", i, ports.take(), ports.take(), flags));
+            if (!appFlags.contains("--demo-app")) {
+                processes.mayHaveAppsToStop(boxes.getLast());
+            }
         }
         // Hostnames come after the boxes, so that they are spread evenly from the start.
         processes.await(

@@ -11,20 +11,26 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import lamplighter.node.DurableFiles;
+import lamplighter.runner.linux.Signal;
 
 /** The processes that {@code up} starts, each with a log of its own. Closing stops them, the first one last. */
 final class Processes implements AutoCloseable {
     private static final Duration TO_START = Duration.ofMinutes(5);
     private static final Duration TO_STOP = Duration.ofSeconds(10);
+
+    /** As in a box's unit. The box gives up by itself before that. */
+    private static final Duration TO_STOP_APPS = Duration.ofMinutes(11);
 
     /** Ctrl-C reaches the whole process group, and would stop the store before the boxes have sealed their beats. */
     private static final List<String> DEAF_TO_CTRL_C = List.of("/bin/sh", "-c", "trap '' INT; exec \"$@\"", "sh");
@@ -34,6 +40,7 @@ final class Processes implements AutoCloseable {
     private final Map<String, String> environment = new LinkedHashMap<>();
     private final Map<String, Process> nodes = new LinkedHashMap<>();
     private final Map<String, List<String>> commands = new HashMap<>();
+    private final Set<Process> withApps = new HashSet<>();
     private final Map<String, Long> earlierLogBytes = new HashMap<>();
 
     Processes(Path home, CompletableFuture<Void> stop) throws IOException {
@@ -71,6 +78,11 @@ final class Processes implements AutoCloseable {
         var _ = process.onExit().thenRun(pidFile.toFile()::delete);
         pidFile.toFile().deleteOnExit();
         commands.put(name, arguments);
+    }
+
+    /** That node is given as long to stop as its apps may need to save. */
+    void mayHaveAppsToStop(String name) {
+        withApps.add(requireNonNull(nodes.get(name)));
     }
 
     /** Runs a command to its end, and fails if it does. */
@@ -141,17 +153,27 @@ final class Processes implements AutoCloseable {
         stopAll(all.stream().limit(1).toList());
     }
 
-    private static void stopAll(List<Process> processes) {
-        // A box's guard is its child, and ends after it.
-        List<ProcessHandle> family = processes.stream()
+    private void stopAll(List<Process> processes) {
+        processes.stream()
                 .filter(Process::isAlive) // A dead one's id may be a stranger's by now.
-                .flatMap(process -> Stream.concat(Stream.of(process.toHandle()), process.descendants()))
+                .map(this::stop)
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private CompletableFuture<Void> stop(Process process) {
+        // A box's guard is its child, and ends after it.
+        List<ProcessHandle> family = Stream.concat(Stream.of(process.toHandle()), process.descendants())
                 .toList();
-        processes.forEach(Process::destroy);
-        CompletableFuture.allOf(family.stream().map(ProcessHandle::onExit).toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, TO_STOP.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        family.forEach(ProcessHandle::destroyForcibly);
+        process.destroy();
+        Signal.CONT.sendTo(process.pid()); // The user may have paused it to see what happens.
+        Duration patience = withApps.contains(process) ? TO_STOP_APPS : Duration.ZERO;
+        return process.onExit()
+                .completeOnTimeout(process, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> CompletableFuture.allOf(
+                                family.stream().map(ProcessHandle::onExit).toArray(CompletableFuture<?>[]::new))
+                        .completeOnTimeout(null, TO_STOP.toMillis(), TimeUnit.MILLISECONDS))
+                .thenRun(() -> family.forEach(ProcessHandle::destroyForcibly));
     }
 
     private Process launch(String name, List<String> arguments) throws IOException {

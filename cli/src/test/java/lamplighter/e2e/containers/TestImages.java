@@ -24,7 +24,7 @@ public final class TestImages {
     }
 
     /** Their OCI layout. Skips the test on a machine that cannot build or run them. {@code bin/test} has built it, where packages could be fetched. */
-    static Path layout() {
+    public static Path layout() {
         assumeContainersCanRun();
         Tools.find("apt-get");
         Path layout = Tools.CHECKOUT.resolve("target/test-images");
@@ -42,7 +42,7 @@ public final class TestImages {
     }
 
     /** Runs a script that must succeed, and returns its output. */
-    static String sh(String script, Object... arguments) {
+    public static String sh(String script, Object... arguments) {
         Stream<String> words = Stream.concat(
                 Stream.of("sh", "-ec", script, "sh"), Stream.of(arguments).map(Object::toString));
         try {
