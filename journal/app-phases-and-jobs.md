@@ -32,6 +32,9 @@ with a run, between `Queued` and `Starting`. `App.serve` gives requests only to 
 | Every run of a scheduled app gets `job-timeout`. | A server that hangs in its start is down for an hour, and so is a broken deploy. |
 | A run for a time of the schedule gets it, unless that version has listened at an earlier time. A deploy's or a visitor's run gets it if the app is known to be a job. | A server that hangs at its version's very first time is still down for that long. |
 
+That cost was larger than it looked. An independent test set a version that hangs on a server that is scheduled every minute. It never listened, so each of its times was its first, and the site
+stayed down with no fallback. The result now says whether the app was a server, and such an app's tries have only the start timeout. So a server that becomes a long job needs `job-timeout`.
+
 After the start timeout a try goes on as `Working`. It would otherwise keep a start's low share of the CPU, its reserved memory and its place under `--max-starts` for an hour.
 
 **Where is the result?** In the app's entry in the slot's pages, so it moves, and is deleted, with the app. A map in the binding would make every commit pay

@@ -48,6 +48,7 @@ Docker kills the app at the moment of the second. Here it saves if it ignores a 
 It is therefore stopped first, while they serve. One that wakes only after that still holds them up.
 
 The box's drain and an operator's order both wait for the longest stop beyond their usual limits. Disowning needed nothing, since its patience begins once the apps are gone.
+Two waits were missed at first: `up` killed its boxes after 10 s, and `status` called an app failing after 30 s of its stop.
 An edge's hold was left alone: the proxies in front of it have limits of their own.
 
 ## Counting kills

@@ -82,6 +82,11 @@ final class Job {
         return last != null && last.status() == Status.LISTENED;
     }
 
+    /** The same, even if a later version's tries have failed since. */
+    private boolean wasServer() {
+        return last != null && last.wasServer();
+    }
+
     boolean hasResult() {
         return last != null;
     }
@@ -96,12 +101,12 @@ final class Job {
     }
 
     /**
-     * Whether a run that has not listened has the job's time limit, and not the box's for a start. One that a deploy or a visitor began has
-     * it only if the app is known to be a job, since a server that hangs would be down for as long.
+     * Whether a run that has not listened has the job's time limit, and not the box's for a start. A server that hangs would be down
+     * for as long. So a try has it unless the app was a server, and a deploy's or a visitor's run only if the app is known to be a job.
      */
     boolean hasOwnLimit(Definition run) {
         boolean isKnown = run.setsJobTimeout() || (last != null && last.status() == Status.SUCCEEDED);
-        return running || (isKnown && mayBe(run) && !listens(run));
+        return (running && !wasServer()) || (isKnown && mayBe(run) && !listens(run));
     }
 
     boolean isOverdue(WatchedRun run) {
@@ -187,7 +192,15 @@ final class Job {
                 isNewTime() ? requireNonNull(due) : requireNonNull(last).due();
         int tries = isNewTime() ? 1 : requireNonNull(last).tries() + 1;
         return new JobResult(
-                time, Status.RUNNING, tries, Math.max(0, run.jobTries() - tries), run.version(), box.name(), 0, null);
+                time,
+                Status.RUNNING,
+                tries,
+                Math.max(0, run.jobTries() - tries),
+                run.version(),
+                box.name(),
+                0,
+                null,
+                wasServer());
     }
 
     private JobResult endTry(WatchedRun run, Status how, @Nullable String why) {

@@ -14,6 +14,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.StopTimeout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -374,7 +375,8 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     @Nullable
     String trouble() {
-        if (isEnding() && !lapsed && stuckFor().compareTo(host.startTimeout()) > 0) {
+        Duration ownTime = StopTimeout.longestStop(definition().stopTimeout().orElse(Duration.ZERO));
+        if (isEnding() && !lapsed && stuckFor().compareTo(host.startTimeout().plus(ownTime)) > 0) {
             return "its last run has not stopped after " + stuckFor().toSeconds() + " s";
         }
         Duration silent = hangs().suspectFor();

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -291,6 +292,18 @@ class DefinedAppsTest {
         shop.startSleep = 100;
         box.apps.wakeFor(shop, new StoreTime(0), 1);
         box.pass(12);
+    }
+
+    @Test
+    void anAppIsNotFailingWhileItsOwnStopTimeoutRuns() {
+        shop.definition = definition(1, "stop-timeout", "1m", "idle-timeout", "1s");
+        shop.stopTime = Duration.ofHours(1);
+        shop.visit();
+
+        box.pass(55);
+        assertThat(box.troubles()).isEmpty();
+        box.pass(300);
+        assertThat(box.troubles()).singleElement().asString().startsWith("its last run has not stopped");
     }
 
     @Test

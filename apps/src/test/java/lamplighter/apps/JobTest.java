@@ -186,6 +186,44 @@ class JobTest {
     }
 
     @Test
+    void aServersNewVersionThatHangsAtItsFirstTimeFallsBack() {
+        job.definition = definition(1, "schedule", "0 * * * *", "idle-timeout", "1s");
+        comes(1);
+        box.pass(10);
+        job.fallback = job.definition;
+        job.definition = definition(2, "schedule", "0 * * * *", "image", "deaf");
+
+        comes(2);
+        box.pass(200);
+        assertEnded(Status.FAILED, 3);
+
+        comes(3);
+        job.visit();
+        box.pass(35);
+
+        assertThat(job.answers).containsExactly("200 from version 1");
+    }
+
+    @Test
+    void aServerThatBecomesAJobHasItsLimitOnceThatIsSetOrItHasSucceeded() {
+        job.definition = definition(1, "schedule", "0 * * * *", "idle-timeout", "1s");
+        comes(1);
+        box.pass(10);
+        job.startSleep = NEVER;
+
+        for (var next : List.of(
+                definition(2, "schedule", "0 * * * *", "job-timeout", "10m"), definition(3, "schedule", "0 * * * *"))) {
+            job.definition = next;
+            comes((int) next.version());
+            box.pass(100);
+            job.run().exit(Exit.CLEAN);
+            box.pass(1);
+
+            assertEnded(Status.SUCCEEDED, 1);
+        }
+    }
+
+    @Test
     void aTimeThatIsOwedPassesToTheNextAgent() {
         start("image", "missing");
         box.pass(70);

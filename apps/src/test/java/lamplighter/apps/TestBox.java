@@ -249,6 +249,7 @@ final class TestBox implements Machine, Tenure, Gate {
         Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition, fallback));
         double startCpu;
         double startSleep;
+        Duration stopTime = ofMillis(50);
         long size = 10;
         int status = 200;
         boolean stuck;
@@ -423,7 +424,10 @@ final class TestBox implements Machine, Tenure, Gate {
         }
 
         private boolean listens() {
-            return !gone && cpu >= app.startCpu && Spans.seconds(clock.now().since(began)) >= app.startSleep;
+            return !gone
+                    && !tenure.definition().image().equals(Optional.of("deaf"))
+                    && cpu >= app.startCpu
+                    && Spans.seconds(clock.now().since(began)) >= app.startSleep;
         }
 
         private long bytes() {
@@ -467,7 +471,7 @@ final class TestBox implements Machine, Tenure, Gate {
 
         @Override
         public void stop() {
-            clock.after(ofMillis(50), () -> exit(Exit.CLEAN));
+            clock.after(app.stopTime, () -> exit(Exit.CLEAN));
         }
 
         @Override

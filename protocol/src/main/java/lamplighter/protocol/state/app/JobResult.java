@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param status of the latest try, as are the version, the box and the time taken
  * @param tries those that have begun
  * @param cause null unless the latest try ended badly
+ * @param wasServer whether the app has listened at one of its times, in whichever version, and has succeeded at none since
  */
 public record JobResult(
         StoreTime due,
@@ -20,7 +21,8 @@ public record JobResult(
         long version,
         String box,
         long tookMillis,
-        @Nullable String cause) {
+        @Nullable String cause,
+        boolean wasServer) {
     public enum Status {
         RUNNING,
         /** It exited with status 0. */
@@ -40,10 +42,19 @@ public record JobResult(
 
     public JobResult ended(Status how, long millis, @Nullable String why) {
         boolean isDone = how == Status.SUCCEEDED || how == Status.LISTENED;
-        return new JobResult(due, how, tries, isDone ? 0 : triesLeft, version, box, millis, why);
+        return new JobResult(
+                due,
+                how,
+                tries,
+                isDone ? 0 : triesLeft,
+                version,
+                box,
+                millis,
+                why,
+                isDone ? how == Status.LISTENED : wasServer);
     }
 
     public JobResult withTries(int begun, int left) {
-        return new JobResult(due, status, begun, left, version, box, tookMillis, cause);
+        return new JobResult(due, status, begun, left, version, box, tookMillis, cause, wasServer);
     }
 }
