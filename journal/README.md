@@ -84,6 +84,10 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Starts that starved their own agent](starved-agents.md)
 - [Apps' output, the access log and usage](logs-and-usage.md)
 
+## Volumes
+
+- [A volume's head and its objects](volume-protocol.md)
+
 ## The edge and HTTP
 
 - [The edge's proxy](edge-proxy.md)
