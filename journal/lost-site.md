@@ -29,7 +29,8 @@ The simulator ran seed 40, and sees neither CPU nor TLS. A drill is `bin/lamplig
 Row 4 shared a VM with 0.6.0's third run, row 3 with its second, and row 2 with its first. **The goal of 1.5 s over 0.6.0 was met in one run of three.** By medians the gap is 2.6 s.
 Row 4 broke no promise and sealed no healthy box. It failed 1, 8 and 0 reads of bystanders, where 0.6.0 failed none.
 
-The ration was not timed by itself, and neither was a starved lone survivor.
+The ration was not timed by itself, and neither was a starved lone survivor. With row 4, one drill of `lone-survivor` served every probed hostname again 20 to 25 s after the fault.
+It was stopped before its report, so it has no percentiles and no verdict.
 
 ## What went wrong on the way
 
@@ -65,12 +66,12 @@ A box's own beat never waits, and a busy node keeps a connection for it. A timer
 |---|---|---|
 | 9716152 at d713c93c | A slot was released to an heir whose bindings alone were throttled, in a brown-out. A throttle excuses a hanging claim, and the test of being stuck grows with both, to 55 s. | An heir now calls in standbys once any claim has had no verdict for 20 s. With only that added, the seed passes, and the slot is claimed after 31 s. |
 | 96000040 at ad304d0d | K50's read, starved in the commits' lane after a restore: 545 starts gave up on the catalog during the last check, the named one among them. | With those reads in the claims' lane from the start of the check, none does, and the seed passes. |
-| `load-and-check`, seed 71 | Its record was not kept. [The lead](leads-0.6.1.md) blames a checker that ignored writes to a move's target. | Not reproduced. |
+| `load-and-check`, seed 71 | Its record was not kept. [The lead](leads-0.6.1.md) blames a checker that ignored writes to a move's target. | Not reproduced: one run of that seed on the new code kept all 25 rules, but moved no bucket. |
 
 Opening every late slot to all boxes was weighed for the first. A warden cannot tell an unclaimed slot from one that its owner has yet to release, and every box would read both.
 Standbys can take nothing from a member, so the models of claims are as they were.
 
-A campaign of 3,084 fresh small seeds from 51100000 then missed no deadline. Seed 51102920 failed `DefinitionsHold`, over a job's digest.
+A campaign of 3,084 fresh small seeds from 51100000 then missed no deadline. Seed 51102920 failed `DefinitionsHold`, over a job's digest. Another 600 from 51200000 passed at 437c66d2.
 
 ## Eased tests
 
