@@ -15,7 +15,6 @@ import lamplighter.volume.ObjectId;
 import lamplighter.volume.SaveResult;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.Volume;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an opened volume's tree in the bucket: it saves when asked, and otherwise within seconds, and it cleans.
@@ -39,7 +38,8 @@ final class Saver implements Contents, ObjectSink {
     private long wanted;
     private boolean isSaving;
     private boolean isCleaning;
-    private Scheduler.@Nullable Timer upkeep;
+    private boolean isClosed;
+    private boolean isUpkeepPlanned;
 
     /** @param saved told after each save */
     Saver(Volume volume, Loader.Loaded loaded, Scheduler scheduler, Runnable saved) {
@@ -93,9 +93,10 @@ final class Saver implements Contents, ObjectSink {
     }
 
     private void planUpkeep() {
-        if (upkeep == null) {
-            upkeep = scheduler.after(UNASKED_AFTER, () -> {
-                upkeep = null;
+        if (!isUpkeepPlanned) {
+            isUpkeepPlanned = true;
+            scheduler.after(UNASKED_AFTER, () -> {
+                isUpkeepPlanned = false;
                 save(changes());
                 clean();
             });
@@ -130,15 +131,13 @@ final class Saver implements Contents, ObjectSink {
 
     /** After the last save. */
     void closeAndTidy(Runnable tidied) {
-        if (upkeep != null) {
-            upkeep.cancel();
-        }
+        isClosed = true;
         volume.closeAndTidy(tidied);
     }
 
     /** One step at a time, until there is no more to gain. */
     private void clean() {
-        Rewrite rewrite = isCleaning ? null : Rewrite.plan(tree, effort);
+        Rewrite rewrite = isCleaning || isClosed ? null : Rewrite.plan(tree, effort);
         if (rewrite == null) {
             return;
         }
@@ -171,6 +170,8 @@ final class Saver implements Contents, ObjectSink {
 
     @Override
     public ObjectId add(byte[] body) {
+        // A busy writer can double what is stored before the next upkeep. The tree may be in the middle of a cut now.
+        scheduler.execute(this::clean);
         return keep(volume.add(body));
     }
 

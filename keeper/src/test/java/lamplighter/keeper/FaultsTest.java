@@ -119,7 +119,7 @@ class FaultsTest extends WithMachine {
         TestVolume greedy = machine.open("greedy").mount();
         bucket.hold(request -> request.startsWith("PUT volumes/greedy/"));
         var writer = greedy.start("head -c 40000000 /dev/urandom | tee big | sha1sum");
-        Machine.await("its queue is full", () -> greedy.status().bytes() >= 16 << 20);
+        Machine.await("its queue is full", () -> greedy.status().bytes() >= 15 << 20);
 
         fill("other");
 

@@ -31,13 +31,10 @@ class GatesTest extends WithMachine {
                 "rmdir e",
                 "echo x >alone-shm",
                 "touch a-wal")) {
-            volume.gate();
+            long before = volume.counters().written();
             volume.run(change);
-            assertThat(volume.counters().written())
-                    .as(change)
-                    .isGreaterThan(volume.counters().saved());
+            assertThat(volume.counters().written()).as(change).isGreaterThan(before);
         }
-        volume.gate();
         long written = volume.counters().written();
 
         volume.run("cat a c; ls -lR; df .; flock a true; chmod 600 a; chown 5 a; ! mkdir a");
@@ -170,7 +167,7 @@ class GatesTest extends WithMachine {
         old.gate();
         TestVolume heir = newMachine(bucket).open("shop");
 
-        old.run("echo late >a");
+        old.run("echo late >a || true"); // A save that nobody asked for may end it first.
         old.send(new ToKeeper.Save(old.handle, counters.written()));
 
         assertThat(old.end().cause()).isEqualTo(Cause.SUPERSEDED);
