@@ -87,6 +87,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 ## Volumes
 
 - [A volume's head and its objects](volume-protocol.md)
+- [A volume's file system](volume-file-system.md)
 
 ## The edge and HTTP
 
