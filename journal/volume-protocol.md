@@ -38,7 +38,7 @@ one step gave 129,000. Without each safeguard, whose flag begins with `WITHOUT_`
 | `A_CONDITIONAL_OPENING`, `A_CONDITIONAL_SAVE` | A late put replaces a confirmed save. |
 | `REFUSING_A_HIGHER_GENERATION` | A paused opener takes the volume back. |
 | `THE_OPENERS_TOKEN`, `COMPARING_THE_HEADS_BODY` | Somebody takes another's put for their own. |
-| `CARRYING_UNSENT_OBJECTS`, `UP19 to 120ING_WHAT_WAS_CARRIED` | The head names an object that is nowhere. |
+| `CARRYING_UNSENT_OBJECTS`, `UPabout 20 for the two smaller cold volumes and of 60 to 195 for the restING_WHAT_WAS_CARRIED` | The head names an object that is nowhere. |
 | `A_SAVE_BEFORE_DELETING` | The save that drops an object is refused, and the object is gone. |
 | `SPARING_A_SNAPSHOTS_OBJECTS`, `READING_THE_SNAPSHOTS` | The owner, or a collector, empties a snapshot. |
 | `SPARING_NEWER_OBJECTS` | A collector deletes an upload that the next head will name. |
@@ -54,19 +54,19 @@ dropped. But it may have been restored first, and then its objects are live. No 
 
 **Real processes.** `KeeperFaultsIT` kills, pauses and overtakes keepers under SQLite, beside a collector that never rests. Its first version held one reply at a
 time. It lost nothing in 40 runs with 96,047 confirmed records, and caught a planted collector that takes newer objects. But it passed a planted save that confirms changes which came
-during its put. With many replies held, it fails on that at once.
+during its put. With many replies held, it fails on that at once. That version lost nothing in 30 runs, with 41,686 confirmed records and 1,011 collections.
 
 ## What it costs
 
 These are from `python3 -m bench.volumes`: SQLite in WAL mode updates a random row, through the real keeper and the store's reference profile over TLS. No agent or
-container took part. Other work shared the 32 cores, with a load of 19 to 120, so read the times as upper bounds. A put alone takes 50/200 ms.
+container took part. Other work shared the 32 cores, with a load of about 20 for the two smaller cold volumes and of 60 to 195 for the rest, so read the times as upper bounds. A put alone takes 50/200 ms.
 
 | | measured | target |
 |---|---|---|
-| A lone write, p50/p99; its requests | 63/264 ms; 1.04. An earlier run had 61/224 ms. | 60/220 ms; 1.15 |
+| A lone write, p50/p99; its requests | 63/264 ms; 1.04. An earlier run had 61/224 ms, and one at a load of 46 had 57/213. | 60/220 ms; 1.15 |
 | 32 writers | 141/425 ms, 203 a second; 0.10 requests each | The prototype had 112 to 133 ms at p50, with no TLS. |
-| From an empty cache to the first confirmed write, p50: 10 MB; 1 GB | 190 ms; 293 ms | 450 ms |
-| Stored over live bytes: at worst while 50 MB is rewritten four times; 30 s later | 2.29; 1.70 | under 2 |
+| From an empty cache to the first confirmed write, p50: 10 MB; 1 GB; 8 GB | 190 ms; 293 ms; 612 ms, at a load of 170 | 450 ms |
+| Stored over live bytes: at worst while 50 MB is rewritten four times; 30 s later | 2.27; 1.75 | under 2 |
 
 Thirty-two writers settle into two groups, each of which waits out the other's put and then its own.
 
