@@ -66,7 +66,7 @@ container took part. Other work shared the 32 cores, with a load of about 20 for
 | A lone write, p50/p99; its requests | 63/264 ms; 1.04. An earlier run had 61/224 ms, and one at a load of 46 had 57/213. | 60/220 ms; 1.15 |
 | 32 writers | 141/425 ms, 203 a second; 0.10 requests each | The prototype had 112 to 133 ms at p50, with no TLS. |
 | From an empty cache to the first confirmed write, p50: 10 MB; 1 GB; 8 GB | 190 ms; 293 ms; 612 ms, at a load of 170 | 450 ms |
-| Stored over live bytes: at worst while 50 MB is rewritten four times; 30 s later | 2.27; 1.75 | under 2 |
+| Stored over live bytes: at worst while 50 MB is rewritten four times; 30 s later | 1.87; 1.74, since [cleaning](volume-file-system.md) starts at once. Before that, 2.27; 1.75. | under 2 |
 
 Thirty-two writers settle into two groups, each of which waits out the other's put and then its own.
 
