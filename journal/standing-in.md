@@ -20,7 +20,7 @@ has yet to read, and lets no lapse end an upload. `Delivery` has it, in place of
 **A fourth way** showed once the Node app also wrote a dot for each piece that it stored: 2 uploads of 6 lost over 200 kB of 300. The sender had closed with most of its body in its own kernel, which answered the first dot with a reset.
 So an edge now holds a 2xx's body, up to 256 KiB, while its client is still sending. With that, 40 of 40 were whole. A client that waits for the reply before it sends more gets it half a second later, unless it sends chunks.
 
-**What no kernel shows** is an app's own buffer. So an app that has emptied its socket gets six drain timeouts while it is silent, and one while it writes. Node can hold 64 KiB, and loses it if it takes longer than that.
+**What no kernel shows** is an app's own buffer. So an app that has emptied its socket gets six drain timeouts while it is silent, and one while it writes. Node can hold 128 KiB, so [a slow reader gets more](bugs/slow-app-loses-its-own-buffer.md).
 
 **Costs.** A silent app learns up to a minute later that the sender of a POST has gone, and stays awake for that long. The box asks the kernel up to four times a second for each unread upload, and once as a WebSocket closes; not measured.
 

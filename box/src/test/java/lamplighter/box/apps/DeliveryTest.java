@@ -16,6 +16,7 @@ import java.util.Scanner;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The box stands in for a sender that has left on hearing the status. The test plays the sender and the app. */
 @Timeout(120)
@@ -67,6 +68,52 @@ class DeliveryTest {
         }
 
         eventually("no request is open", () -> fixture.apps.load().stream().allMatch(load -> load.open() == 0));
+    }
+
+    /** As Node does, which takes the rest of the body out of its socket long before it has stored that. */
+    @Test
+    void anAppThatWasSlowToReadHasAsLongAgainForItsOwnBuffer() throws Exception {
+        fixture.drainTimeout = Duration.ofSeconds(1);
+        acknowledge(BODY);
+        sender.close();
+
+        for (int left = BODY; left > 0; left -= 500) {
+            assertThat(app.getInputStream().readNBytes(500)).hasSize(500);
+            Thread.sleep(100);
+        }
+
+        assertThat(isHungUpOnWhileItReportsProgress()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/slow-app-loses-its-own-buffer.md", withExceptions = Gap.class)
+    void soHasOneWhoseBufferTookAllAtOnce() throws Exception {
+        fixture.drainTimeout = Duration.ofSeconds(1);
+        acknowledge(BODY);
+        assertThat(app.getInputStream().readNBytes(BODY)).hasSize(BODY);
+        sender.close();
+
+        for (int round = 0; round < 10; round++) {
+            if (isHungUpOnWhileItReportsProgress()) {
+                throw new Gap();
+            }
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    private boolean isHungUpOnWhileItReportsProgress() throws InterruptedException {
+        try {
+            for (int i = 0; i < 30; i++) {
+                app.getOutputStream().write("1\r\n.\r\n".getBytes(US_ASCII));
+                Thread.sleep(100);
+            }
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     /** The edge still has half of the body. */

@@ -11,7 +11,8 @@ import lamplighter.protocol.kernel.time.Spans;
  * drops what it has buffered. A box is told at once, and then stands in itself.
  *
  * <p>No kernel shows an app's own buffers. So one that has emptied its socket keeps the connection for a while, and longer if it is silent:
- * one that goes on writing is probably a stream, which must learn that nobody listens.
+ * one that goes on writing is probably a stream, which must learn that nobody listens. That while begins once it could have worked
+ * through its buffers, at the pace at which it read.
  */
 final class Delivery {
     enum Kind {
@@ -29,6 +30,9 @@ final class Delivery {
     /** A slow reader is seen to move only when it refills its buffer. */
     private static final int GRACES_OF_PATIENCE = 6;
 
+    /** What an app may have read and not yet stored. Node holds two reads of 64 KiB. */
+    private static final long OWN_BUFFERS = 128 * 1024;
+
     private final Outbound connection;
     private final Kind kind;
     private final Observer observer;
@@ -38,6 +42,11 @@ final class Delivery {
     private long unread = Long.MAX_VALUE;
     private Duration still = Duration.ZERO;
     private boolean madeWay;
+
+    /** The most that was seen unread, and for how long any was. */
+    private long backlog;
+
+    private Duration reading = Duration.ZERO;
 
     /**
      * @param quiet for how long a silent peer may read none of an upload
@@ -68,9 +77,11 @@ final class Delivery {
         long before = unread;
         if (before > 0) {
             unread = connection.unsentBytes() + (connection.isDelivering() ? 1 : 0) + observer.unreadBytes();
+            backlog = Math.max(backlog, unread);
+            reading = backlog > 0 && !observer.isFrozen() ? reading.plus(gap) : reading;
         }
         if (unread != before || (unread > 0 && connection.tookBytesWithin(gap)) || observer.isFrozen()) {
-            still = Duration.ZERO;
+            still = unread == 0 ? timeForOwnBuffers().negated() : Duration.ZERO;
             connection.forgetWrites();
         } else {
             still = still.plus(gap);
@@ -89,6 +100,10 @@ final class Delivery {
         }
         Duration soonest = kind == Kind.MESSAGES ? LONGEST_LOOK_GAP : FIRST_LOOK;
         lookAfter(Spans.min(LONGEST_LOOK_GAP, Spans.max(soonest, still.dividedBy(4))));
+    }
+
+    private Duration timeForOwnBuffers() {
+        return reading.multipliedBy(OWN_BUFFERS).dividedBy(Math.max(backlog, OWN_BUFFERS));
     }
 
     /** For how long nothing may move. */
