@@ -34,6 +34,8 @@ with a run, between `Queued` and `Starting`. `App.serve` gives requests only to 
 
 That cost was larger than it looked. An independent test set a version that hangs on a server that is scheduled every minute. It never listened, so each of its times was its first, and the site
 stayed down with no fallback. The result now says whether the app was a server, and such an app's tries have only the start timeout. So a server that becomes a long job needs `job-timeout`.
+An app that has only served visitors counts too, if it had its schedule then. That an earlier version has served proves nothing, since an app with no definition is taken to have.
+So one that has not listened since it got its schedule is taken for a job, and a good version that is set meanwhile waits for the try to end, or for a restart.
 
 After the start timeout a try goes on as `Working`. It would otherwise keep a start's low share of the CPU, its reserved memory and its place under `--max-starts` for an hour.
 

@@ -22,6 +22,9 @@ final class Job {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(10);
     private static final int MOST_DOUBLINGS = 5;
 
+    /** In the result of a server that listened before any of its times. */
+    private static final StoreTime NO_TIME = new StoreTime(0);
+
     /** As an agent passes it to its successor. */
     record Saved(@Nullable StoreTime due, @Nullable JobResult last, boolean running, LocalTick pausesUntil) {}
 
@@ -77,7 +80,7 @@ final class Job {
         return version.schedule().isPresent() && !box.habitsOf(version).alwaysOn();
     }
 
-    /** Whether a time of the schedule has shown the app to be a server. */
+    /** Whether a run with a schedule has shown the app to be a server. */
     private boolean hasListened() {
         return last != null && last.status() == Status.LISTENED;
     }
@@ -133,6 +136,8 @@ final class Job {
             record(endTry(run, how, null));
         } else if (isOwed() && !(how == Status.LISTENED && listens(run.definition()))) {
             record(nextTry(run.definition()).ended(how, 0, null));
+        } else if (last == null && how == Status.LISTENED && mayBe(run.definition())) {
+            record(new JobResult(NO_TIME, how, 0, 0, run.definition().version(), box.name(), 0, null, true));
         }
         due = null;
     }

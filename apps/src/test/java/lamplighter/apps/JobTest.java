@@ -16,6 +16,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.JobResult.Status;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one box makes of the times in an app's schedule. */
 class JobTest {
@@ -157,6 +158,27 @@ class JobTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/hung-jobs-deploy-holds-its-app.md", withExceptions = Gap.class)
+    void aRestartEndsSuchADeploy() {
+        var verdicts = new ArrayList<Optional<DeployFailure>>();
+        start();
+        job.run().exit(Exit.CLEAN);
+        box.apps.deploy(job, definition(2, "schedule", "0 * * * *"), verdicts::add);
+        box.pass(100);
+
+        box.apps.restart(job, () -> {});
+        box.pass(100);
+
+        if (verdicts.isEmpty()) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    @Test
     void aSlowServerMayStillListen() {
         start();
         box.pass(40);
@@ -202,6 +224,21 @@ class JobTest {
         box.pass(35);
 
         assertThat(job.answers).containsExactly("200 from version 1");
+    }
+
+    @Test
+    void soDoesThatOfOneWhichHasOnlyEverServedVisitors() {
+        job.definition = definition(1, "schedule", "0 * * * *", "idle-timeout", "1s");
+        job.visit();
+        box.pass(10);
+        job.fallback = job.definition;
+        job.definition = definition(2, "schedule", "0 * * * *", "image", "deaf");
+
+        comes(1);
+        job.visit();
+        box.pass(35);
+
+        assertThat(job.answers).containsExactly("200 from version 1", "200 from version 1");
     }
 
     @Test

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param status of the latest try, as are the version, the box and the time taken
  * @param tries those that have begun
  * @param cause null unless the latest try ended badly
- * @param wasServer whether the app has listened at one of its times, in whichever version, and has succeeded at none since
+ * @param wasServer whether the app has listened, in whichever version, and has succeeded at none of its times since
  */
 public record JobResult(
         StoreTime due,
