@@ -398,9 +398,13 @@ final class Incarnation {
         }
     }
 
-    /** A lease ends before its seal (rule 7). If this one still runs, the machine's clock has hidden a pause. */
+    /**
+     * A lease ends before its seal (rule 7), and a ride before the roster says that it has. If either still runs, the machine's clock has
+     * hidden a pause. A ride may outlast the seal, since heirs wait for it.
+     */
     private void wasSealed(String cause) {
-        if (lease.isRunning()) {
+        if (lease.runsOnBeats()
+                || (lease.isRunning() && self != null && follower.roster().knowsStopped(self))) {
             context.report(
                     Event.LEASE_OVERRUN,
                     "it was sealed while its lease seemed to run, so its apps may have run beside their successors");

@@ -202,6 +202,18 @@ class RideOutTest extends Incident {
     }
 
     @Test
+    void aRiderThatLearnsOfItsSealReportsNoOverrunSinceItsHeirWaited() {
+        BoxMachine box = openRiding();
+        splitOff(box, seconds(60));
+        fleet.edges().forEach(edge -> edge.uplink().cut(seconds(200)));
+        runUntilShopLeaves(box);
+
+        runUntil(() -> count(Event.DIED) > 0);
+
+        assertThat(count(Event.LEASE_OVERRUN)).isZero();
+    }
+
+    @Test
     void anAgentThatNeedsManyTriesToRejoinStillSaysThatItsOldLifeHasStopped() {
         BoxMachine box = openRiding();
         splitOff(box, seconds(200));
