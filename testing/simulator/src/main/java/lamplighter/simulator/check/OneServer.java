@@ -49,7 +49,7 @@ final class OneServer extends Checker {
         IncarnationHistory life = history.ownerIn(before);
         if (life != null && (after.owner() == null || after.generation() != before.generation())) {
             losses.computeIfAbsent(life.agent(), _ -> new Losses()).add(before, life);
-            if (life.isUnconfirmed() && after.owner() != null) {
+            if (life.isUnconfirmed() && after.owner() != null && life.disownedAt(before) > now()) {
                 lostUnconfirmed
                         .computeIfAbsent(before.slot(), _ -> new ArrayList<>())
                         .add(life);
@@ -104,7 +104,7 @@ final class OneServer extends Checker {
         }
     }
 
-    /** Only a slot that was taken from it after its seal. One that it released stays shut. */
+    /** Only a slot that was taken from it after its seal. One that it released, in its binding or through its beat, stays shut. */
     private boolean ridesOn(@Nullable IncarnationHistory life, int slot) {
         return life != null
                 && life.isUnconfirmed()

@@ -19,10 +19,12 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Member;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.FleetSpec;
+import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.store.RequestFault;
@@ -523,6 +525,29 @@ class ReleaseThroughTheBeatTest extends Incident {
         runFor(120);
 
         assertThat(slotsServed()).isZero();
+    }
+
+    /** The faults of the campaign's seed 7301093: the claim lands once its box is sealed, and no witness can say that it has stopped. */
+    @Test
+    void anHeirServesADisownedSlotThoughItsBoxMayRideOn() {
+        open(3, 3, 1, WITNESSED.withRideOut(true));
+        runFor(10);
+        BoxMachine stuck = owner();
+        IncarnationHistory life = lifeOf(stuck);
+        lose(stuck, "put apps/");
+        var _ = send(true);
+        runUntil(() -> count(Event.DISOWNED) > 0);
+        allBut(stuck).forEach(box -> box.uplink().delayRequests("put apps/", seconds(30), seconds(30)));
+        runFor(5);
+
+        stuck.powerOff();
+        fleet.edges().subList(1, 3).forEach(Machine::powerOff);
+        runUntil(life::isUnconfirmed);
+        assertThat(owner()).isEqualTo(stuck);
+        runUntil(() -> allBut(stuck).stream().anyMatch(this::serves));
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(life.isUnconfirmed()).isTrue();
     }
 
     /** The box can write again soon afterwards. */
