@@ -31,6 +31,9 @@ final class SlotCatalog {
     /** Where a read ahead stands in the claims' queue. */
     private static final Duration BEHIND_CLAIMS = Duration.ofMinutes(1);
 
+    /** An index is made again once the apps have grown by this factor, so a box makes only a few in its life. */
+    private static final double GROWTH = 1.25;
+
     private final Context context;
     private final Budget budget;
     private final CatalogReader reader;
@@ -40,7 +43,10 @@ final class SlotCatalog {
     private final SortedSet<Integer> due = new TreeSet<>();
 
     private volatile CatalogIndex index = CatalogIndex.NONE;
-    private boolean isIndexed;
+
+    /** How many apps the catalog had ever had when the last index was begun. */
+    private long appsIndexed;
+
     private boolean reading;
     private boolean awaitsTurn;
 
@@ -85,17 +91,25 @@ final class SlotCatalog {
         return index;
     }
 
-    /** Makes the {@link #index} from this version, which was just read, unless there is one or the catalog is too large. */
-    void indexOnce(Catalog read, int slots) {
-        if (isIndexed || isStrained() || !CatalogIndex.fits(read.head())) {
+    /**
+     * Makes the {@link #index} from this version, which was just read, unless the catalog is too large or has hardly grown.
+     * An index that lacks many apps is dropped, since it keeps standbys from reading ahead.
+     */
+    void reviewIndex(Catalog read, int slots) {
+        if (read.head().apps() <= GROWTH * appsIndexed) {
             return;
         }
-        isIndexed = true;
+        index = CatalogIndex.NONE;
+        if (isStrained() || !CatalogIndex.fits(read.head())) {
+            return;
+        }
+        long apps = read.head().apps();
+        appsIndexed = apps;
         // Nobody waits for it, so its pages only borrow. A start reports any damage.
         var _ = new CatalogReader(budget.as(Priority.COMMIT))
                 .pages(read, List.of(Range.SLOTS))
                 .thenCompose(whole -> CatalogIndex.of(context, whole, slots))
-                .thenAccept(made -> index = made);
+                .thenAccept(made -> index = apps == appsIndexed ? made : index);
     }
 
     /** Somebody now waits for the slot's read ahead. */

@@ -104,7 +104,7 @@ final class SlotMembers {
         Futures.then(ownership.agentsThread(), ownership.catalog().read(slot), read -> {
             read.ifPresent(catalog -> {
                 learn(catalog, before);
-                ownership.catalog().indexOnce(catalog, ownership.roster().slots());
+                ownership.catalog().reviewIndex(catalog, ownership.roster().slots());
             });
             answer.complete(
                     read.isEmpty()

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
@@ -44,6 +45,28 @@ class SiteServedAgainTest extends Incident {
         assertThat(catalogReads).hasValue(0);
     }
 
+    @Test
+    void norDoThoseThatWokeTheirFirstAppsBeforeMostWereAdded() {
+        buildATenth();
+        fleet.makeCluster();
+        List<String> first =
+                IntStream.range(0, SLOTS / 4).mapToObj(SimulatedFleet::hostname).toList();
+        complete(fleet.operator()
+                .add(first.stream().map(name -> new Assignment(name, null)).toList(), false));
+        fleet.startBoxes();
+        fleet.startEdges();
+        runFor(70);
+        everythingIsServed();
+        fleet.importHostnames();
+        runFor(70);
+        everythingIsServed();
+        runFor(10);
+        fleet.boxes().forEach(this::countCatalogReads);
+
+        assertThat(secondsToServeALostSite()).isLessThan(10.5);
+        assertThat(catalogReads).hasValue(0);
+    }
+
     private double secondsToServeALostSite() {
         List<String> lost = loseASite();
         assertThat(lost).hasSizeGreaterThan(SLOTS / 4);
@@ -58,11 +81,15 @@ class SiteServedAgainTest extends Incident {
     }
 
     private void openATenth() {
+        buildATenth();
+        fleet.open();
+        runFor(70);
+    }
+
+    private void buildATenth() {
         Settings settings = Settings.DEFAULT.withBudget(Settings.DEFAULT.budget() / 10);
         var usual = FleetSpec.of(60, 3, SLOTS, SLOTS, settings, Set.of());
         build(new FleetSpec(usual.pools(), 3, SLOTS, SLOTS, settings, Set.of(), settings.budget(), 1, false));
-        fleet.open();
-        runFor(70);
     }
 
     private void countCatalogReads(BoxMachine box) {
