@@ -34,4 +34,7 @@ value loses nothing when an old command rewrites it, so it need not be refused. 
 
 A first encoder wrote the marked fields itself. Jackson had then not made their accessors accessible, and would not have applied their converters. It now only adds the stamp.
 
+**An independent test** held sixteen old commands, an old box and an old edge across the raise, and upgraded containers and processes under load. No field was dropped, and no request failed but for one:
+an old `recover` that has read `cluster` bars every beat before it reads that again and refuses. Nothing that this release writes can stop it sooner.
+
 **Tests.** `FormatRaiseTest` interrupts the raise at each reply, and lets an old box join at each. `bench.upgrade` runs 0.6.1's own programs.

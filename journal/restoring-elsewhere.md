@@ -18,7 +18,7 @@ A bucket that the fleet has left and that was then emptied cannot be told from a
 **A rehearsal** is one from its creation and for good, so no mistyped address turns a real fleet into one or the reverse. The fact is in the settings, for boxes and backups, and in `cluster`, for a recovery that has lost the settings.
 Its containers get secrets and scheduled wakes, since with no network they can harm nothing, and opening the secrets is what a rehearsal should prove. Nothing can confine a plain process, a driver or a library app, so those are held back.
 
-**An independent test broke the first version in four ways.**
+**An independent test broke the first version in five ways.**
 
 | what happened | cause | now |
 |---|---|---|
@@ -26,5 +26,6 @@ Its containers get secrets and scheduled wakes, since with no network they can h
 | A restore ran beside a moved fleet whose bucket had the target's name on another store. | Only names were compared. | A move is followed too. |
 | A restore that was refused for rides had already halted the real fleet. | The halt came first, to overlap the wait for leases. | It comes after every refusal. No wait is needed, since a box that beats later has had a lapse, and reads the roster first. |
 | A rehearsal took over a serving fleet that had lost `cluster`. | That one object stood for the bucket's being empty. | The roster, the catalog and the beats must be absent too. |
+| `--lost-only` gave a real app the state of its rehearsal. | It made none of these checks. | It refuses such a backup, and one of a newer format than the cluster's. |
 
 **Tests that changed.** `aSourceThatIsGoneHoldsNoRestoreUp` asserted the very thing that made G185, and now asserts that the word is needed and is enough. Three restores into another store gained a flag.

@@ -66,6 +66,18 @@ class BackupIT {
 
     @Test
     void anotherStoreNeedsNoInit() throws IOException {
+        assertThat(box.terminate()).isZero();
+        try (Cluster other = Cluster.storeOnly(Files.createDirectory(dir.resolve("other")))) {
+            other.ok("restore", backup, "--none-cut-off");
+            other.box("b");
+
+            assertThat(other.edge("edge").served(SHOP).path("count").asInt()).isOne();
+            assertThat(cluster.run("hosts", "add", "late.example").err()).contains("has been restored into");
+        }
+    }
+
+    @Test
+    void aRehearsalServesBesideItsFleetAndGivesItNoState() throws IOException {
         try (Cluster other = Cluster.storeOnly(Files.createDirectory(dir.resolve("other")))) {
             assertThat(other.run("restore", backup, "--none-cut-off").err()).contains("still runs", "--rehearsal");
             other.ok("restore", backup, "--none-cut-off", "--rehearsal");
@@ -73,6 +85,10 @@ class BackupIT {
             other.box("b");
 
             assertThat(other.edge("edge").served(SHOP).path("count").asInt()).isOne();
+
+            String rehearsed = dir.resolve("backups/rehearsed").toString();
+            other.ok("backup", rehearsed);
+            assertThat(cluster.run("restore", rehearsed, "--lost-only").err()).contains("backup of a rehearsal");
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import lamplighter.operator.Progress;
 import lamplighter.operator.backup.ArchiveInMemory;
 import lamplighter.operator.backup.Backup;
+import lamplighter.operator.backup.LostStateRestore;
 import lamplighter.operator.backup.Restore;
 import lamplighter.operator.recovery.Recovery;
 import lamplighter.operator.recovery.RiderPolicy;
@@ -233,6 +234,19 @@ class FormatRaiseTest {
         backToFormat3.run();
         restore(newer);
         assertThat(List.of(format(), statedBy(Cluster.KEY))).containsOnly(4);
+    }
+
+    @Test
+    void lostStateIsNotGivenFromABackupOfANewerFormat() {
+        Runnable backToFormat3 = world.backUp();
+        raise();
+        ArchiveInMemory newer = backUp();
+        cluster.shutDown("a");
+        cluster.shutDown("b");
+        backToFormat3.run();
+
+        assertThatThrownBy(() -> world.await(LostStateRestore.run(cluster.context, newer, Progress.NONE)))
+                .hasMessageContaining("needs format 4");
     }
 
     private ArchiveInMemory backUp() {

@@ -432,7 +432,7 @@ class UpgradeTest {
         byte[] first = old.world.body(Cluster.KEY);
         old.world.erase(Cluster.COPY_KEY);
         old.world.store(Cluster.KEY, unconverted);
-        old.edit(Cluster.KEY, cluster -> cluster.put("format", Format.NEWEST).put("upgrading", true));
+        old.edit(Cluster.KEY, cluster -> cluster.put("format", Format.OLDEST).put("upgrading", true));
 
         assertThat(old.upgrade().orElseThrow().lostApps()).contains("shop");
 
