@@ -68,6 +68,9 @@ A box's own beat never waits, and a busy node keeps a connection for it. A timer
 | 96000040 at ad304d0d | K50's read, starved in the commits' lane after a restore: 545 starts gave up on the catalog during the last check, the named one among them. | With those reads in the claims' lane from the start of the check, none does, and the seed passes. |
 | `load-and-check`, seed 71 | Its record was not kept. [The lead](leads-0.6.1.md) blames a checker that ignored writes to a move's target. | Not reproduced: one run of that seed on the new code kept all 25 rules, but moved no bucket. |
 
+That rule first counted four copies of one claim. In a throttled brown-out of 300 boxes, six then went on probation by bad luck, after four to six copies each, and `ProbationTest` failed.
+It now asks for eight among all of the box's overdue claims.
+
 Opening every late slot to all boxes was weighed for the first. A warden cannot tell an unclaimed slot from one that its owner has yet to release, and every box would read both.
 Standbys can take nothing from a member, so the models of claims are as they were.
 
@@ -81,6 +84,7 @@ A campaign of 3,084 fresh small seeds from 51100000 then missed no deadline. See
 | A long drain | `LongDrainIT` joins an edge and a box. The three tests in `QuietMomentTest` demanded a mechanism that has gone. |
 | `BindingListingTest`, `LONG_REQUESTS` | One test has commits again. Visitors who hang up are a fault of their own. |
 | `Recovers` | Unchanged. A lone box with eight cores needs 125 s to start 40,000 simulated apps, so 30 s cannot hold. Its three large seeds were not replayed. |
-| `BystandersUndisturbed` | Unchanged. Both excuses need a path that is truly faulty, and `wasGivenUp` only narrows one. Without them, a box could not give up a slot that it cannot write. |
+| `UnaskedWakesTest` | A standby now reads the catalog ahead, so the test of a slot with no unasked wakes counts only the reads from the claim on. |
+| `BystandersUndisturbed` | It noted an unwritable slot only when the roster changed, and so missed a claim that landed later (seed 211). It now applies the same test then too. Both excuses need a path that is truly faulty, and `wasGivenUp` only narrows one. Without them, a box could not give up a slot that it cannot write. |
 | `LibraryIT` | Unchanged. The halt has about 50 ms before the kernel's timer, which no loaded machine promises. `LastResortTest` demands status 70 of the real halt. |
 | `HotAppTest` | Unchanged. Seven seeds of eight try the move. Why the eighth does not is unknown. |

@@ -148,6 +148,11 @@ final class Claim {
                 && (caller == null || caller.sentSince(callingSince) >= COPIES_IN_VAIN);
     }
 
+    /** How many copies it has sent, if it has had no verdict for that long, and otherwise 0. */
+    long copiesInVainFor(Duration span) {
+        return callingSince != null && caller != null && isCallingFor(span) ? caller.sentSince(callingSince) : 0;
+    }
+
     /** Whether it has been writing for that long, and several copies have met neither a verdict nor a throttle. */
     boolean isWritingInVainFor(Duration span) {
         return writingSince != null

@@ -65,6 +65,9 @@ public final class Holdings {
     /** Whatever keeps a claim from its verdict for this long, the rest of the deadline is for a standby. */
     private static final Duration CLAIM_OVERDUE = Deadlines.REBOUND.dividedBy(3);
 
+    /** Throttled copies count here. When every box is throttled, a few in a row are only bad luck. */
+    private static final int COPIES_WHEN_OVERDUE = 2 * Claim.COPIES_IN_VAIN;
+
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;
 
@@ -199,7 +202,10 @@ public final class Holdings {
                         .anyMatch(claim -> throttled ? claim.isWritingInVainFor(hanging) : claim.isCallingFor(hanging));
         // The waits above grow with a brown-out and with a throttle, and the deadline does not.
         boolean overdue = context.elapsed(beatsSteadySince, hanging)
-                && claims.values().stream().anyMatch(claim -> claim.hangsFor(CLAIM_OVERDUE));
+                && claims.values().stream()
+                                .mapToLong(claim -> claim.copiesInVainFor(CLAIM_OVERDUE))
+                                .sum()
+                        >= COPIES_WHEN_OVERDUE;
         // One late beat must not take it back, or standbys would hand their slots to a box that cannot claim them.
         claimHangs = toBlame
                 || overdue

@@ -81,10 +81,7 @@ final class BystandersUndisturbed extends Checker {
 
     @Override
     public void rosterWritten(Roster before, Roster after) {
-        if (after.members().stream()
-                .anyMatch(member -> member.isStuck() || member.saidOfKeys().fails() != null)) {
-            noteUnwritable(after);
-        }
+        noteUnwritable(after);
         for (Roster.Move move : after.movesSince(before)) {
             Binding binding = history.binding(move.slot());
             if (binding != null && binding.owner() != null) {
@@ -95,6 +92,10 @@ final class BystandersUndisturbed extends Checker {
 
     /** The box's own word is not enough: its path to the bucket must truly be faulty. */
     private void noteUnwritable(Roster roster) {
+        if (roster.members().stream()
+                .noneMatch(member -> member.isStuck() || member.saidOfKeys().fails() != null)) {
+            return;
+        }
         for (int slot = 0; slot < roster.slots(); slot++) {
             Binding binding = history.binding(slot);
             IncarnationHistory life = history.owner(slot);
@@ -125,6 +126,10 @@ final class BystandersUndisturbed extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
+        if (after.generation() != before.generation()) {
+            noteUnwritable(
+                    history.roster()); // A stuck box's claim may land after the roster has said that it is stuck.
+        }
         Owner owner = after.owner();
         if (owner != null
                 && (history.roster().heirNumber(after.slot()) != owner.number()
