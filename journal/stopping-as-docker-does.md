@@ -55,3 +55,8 @@ An edge's hold was left alone: the proxies in front of it have limits of their o
 
 No rule saves every script, so `apps show` counts the stops that ended in a kill. A beat could have carried that with no write, but the kills that matter most come in a move, after which another box's beat is read.
 So the count is stored with the app's versions, and goes out with the release. It stops at 100, or an app that never exits when asked would cost a write at each sleep for good.
+
+## The default timeout
+
+An independent test pointed out that the rule held only with `--stop-timeout=10s`: Docker gives 10 s, and the box gave 3 s. Containers now get 10 s. The cost falls on an app that is asked only at the
+timeout, or never exits: its visitors wait 10 s in a deploy or a move, and may get 503. Asking the next process after 3 s and killing only after 10 s would have spared some of those, but breaks a wrapper that is slow to pass the signal on.

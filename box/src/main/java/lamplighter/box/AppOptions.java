@@ -1,6 +1,7 @@
 package lamplighter.box;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,9 @@ import picocli.CommandLine.Option;
 
 /** The flags that say what a box's apps are and how they run. A bad one is an {@link IllegalArgumentException}. */
 final class AppOptions {
+    /** An image that saves under Docker may need all of it. */
+    private static final Duration DOCKERS_STOP_TIMEOUT = Duration.ofSeconds(10);
+
     /** The only variables of the agent's that an app gets unasked. */
     private static final List<String> INHERITED = List.of("PATH", "LANG", "LC_ALL", "TZ");
 
@@ -155,11 +159,17 @@ final class AppOptions {
             names = "--stop-timeout",
             paramLabel = "D",
             converter = Durations.Converter.class,
-            description = "How long an app may take to exit when asked, unless its definition says (default: 3s).")
-    private Duration stopTimeout = AppTimeouts.DEFAULT.stop();
+            description =
+                    "How long an app may take to exit when asked, unless its definition says (default: 10s for containers, otherwise 3s).")
+    private @Nullable Duration stopTimeout;
 
     AppTimeouts timeouts() {
-        return new AppTimeouts(startTimeout, idleTimeout, drainTimeout, stopTimeout);
+        return new AppTimeouts(startTimeout, idleTimeout, drainTimeout, stopTimeout());
+    }
+
+    private Duration stopTimeout() {
+        return requireNonNullElse(
+                stopTimeout, containers.areAsked() ? DOCKERS_STOP_TIMEOUT : AppTimeouts.DEFAULT.stop());
     }
 
     /**
@@ -206,7 +216,7 @@ final class AppOptions {
                 appNice,
                 environment(box, pool, appUser == null || appUser.isRoot()),
                 startTimeout.toMillis(),
-                stopTimeout.toMillis(),
+                stopTimeout().toMillis(),
                 data.toAbsolutePath().toString()));
     }
 
