@@ -44,7 +44,7 @@ class Crosser:
         app = self._added.pop(self.name, None)
         if app is None:
             wild = [self._added[self._wildcard]] if self._wildcard in self._added else []
-            await self._add(self.name, self._random.choice(2 * self._own_apps + wild), edges, cue)
+            await self._add(self.name, self._random.choice(2 * self._own_apps + wild), edges, cue, "--create-app")
         elif app in self._own_apps and self._random.random() < 0.25:
             await self._console.insist("apps", "delete", app)
         else:

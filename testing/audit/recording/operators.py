@@ -60,7 +60,9 @@ class Console:
 
     async def insist_through(self, edge: Node, *args: str) -> None:
         """Does a `hosts add` or `hosts remove` of one name through an edge's API, and repeats it until it succeeds."""
-        method, body = ("PUT", json.dumps({"app": args[4]})) if args[1] == "add" else ("DELETE", "")
+        method, body = "DELETE", ""
+        if args[1] == "add":
+            method, body = "PUT", json.dumps({"app": args[4], "create_app": "--create-app" in args})
         headers = {"Authorization": f"Bearer {ADMIN_TOKEN}"}
         deadline = time.time() + COMMAND_LIMIT_S
         while (began := time.time()) < deadline:

@@ -133,7 +133,7 @@ final class AppChoice {
             return null;
         }
         String refusal = "there is no app %s, and %s. Check its name, create it first, or use --create-app";
-        if (draft.granted(assignment.hostname()) != null) {
+        if (Grants.taker(draft, assignment.hostname()) != null) {
             return refusal.formatted(assignment.app(), "an empty one would take " + assignment.hostname() + " down");
         }
         return permits.newApps() == Permits.NewApps.IF_THEY_CAN_RUN && needsDefinitions

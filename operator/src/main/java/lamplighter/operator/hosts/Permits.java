@@ -12,7 +12,7 @@ public record Permits(boolean replace, boolean adopt, boolean startEmpty, NewApp
     /** Each allows less than the one before. */
     public enum NewApps {
         ALWAYS,
-        /** Not for a hostname that another app has, unless the assignment has an id. */
+        /** Not for a hostname that another app serves, even by a wildcard, unless the assignment has an id. */
         FOR_NEW_HOSTNAMES,
         /** Nor if every box lacks a default app, so that an app with no definition cannot run. */
         IF_THEY_CAN_RUN,

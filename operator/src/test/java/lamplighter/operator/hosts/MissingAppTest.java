@@ -36,6 +36,17 @@ class MissingAppTest {
     }
 
     @Test
+    void norOneThatAnotherAppsWildcardServes() {
+        cluster.add("*.shop.test", "shop");
+        var beneath = new Assignment("www.shop.test", "shpo");
+
+        assertRefused(beneath, ADD, "would take www.shop.test down");
+        assertRefused(beneath, IMPORT, "would take www.shop.test down");
+
+        assertThat(add(beneath, Permits.forOneApp(false, false, true)).added()).isOne();
+    }
+
+    @Test
     void itIsMadeOnlyIfSomeBoxCanRunIt() {
         cluster.labels.putAll(Map.ofEntries(Profile.NO_DEFAULT_APP));
         cluster.startBoxes("a");
