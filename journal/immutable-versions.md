@@ -58,6 +58,8 @@ These lost on paper.
 - **A fallback differs from what it replaces.** After a set and a set back they are alike, and the app fell back from the fallback without a pause.
 - **A version that has failed needs an operator.** A new password may be set before the database takes it. The old version then runs, and fails for good once the database has changed. Each is now the other's fallback.
 - **A command that finds a version in its draft may act on it.** Commands of one process share a write, so a creation saw its rival's definition before that was stored, and made the app live with none (seed 7300489). It now awaits the owner's answer.
+- **A missing image says nothing against its version, so nothing falls back.** A confirmed `apps set`, a later push and a registry that drops untagged builds then took a site down, though its box had the image that served.
+  0.6.1 would have run the later push. The fallback now serves, and the version is still not blamed: storing that failure would let a registry's short outage put old code back for good.
 - **A roster with a member has a box.** The last box stays a member after it has left, so `create` waited for it.
 
 ## Tests

@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.DeployFailure;
@@ -17,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class NextVersion {
     private record Trial(Definition definition, Consumer<Optional<DeployFailure>> failure) {}
 
-    /** A version that did not start. */
-    record Setback(Definition failed, String cause) {}
+    /**
+     * A version that did not start.
+     *
+     * @param wasTried false if its image could not be had, which says nothing against it
+     */
+    record Setback(Definition failed, String cause, boolean wasTried) {}
 
     private NextRun stored = NextRun.UNDEFINED;
 
@@ -53,10 +58,22 @@ final class NextVersion {
 
     /** A start of that version has failed by its own fault. Returns whether there is a fallback, which is then next. */
     boolean fallBack(Definition failed, String cause) {
-        if (isFallingBack() || !hasFallback(failed)) {
+        return fallBack(new Setback(failed, cause, true));
+    }
+
+    /** The same, for a next version whose image cannot be had. The start after the fallback's tries it again. */
+    boolean fallBackToAnotherImage(String cause) {
+        Definition fallback = given().fallback();
+        return fallback != null
+                && !Objects.equals(fallback.digest(), next().digest())
+                && fallBack(new Setback(next(), cause, false));
+    }
+
+    private boolean fallBack(Setback latest) {
+        if (isFallingBack() || !hasFallback(latest.failed())) {
             return false;
         }
-        setback = new Setback(failed, cause);
+        setback = latest;
         return true;
     }
 
@@ -70,7 +87,7 @@ final class NextVersion {
     /** A run has become ready, or finished its job. If it is an older fallback's, returns the failure that this has confirmed. */
     Optional<Setback> served(Definition run) {
         Optional<Setback> confirmed = Optional.ofNullable(setback)
-                .filter(one -> run.version() < one.failed().version());
+                .filter(one -> one.wasTried() && run.version() < one.failed().version());
         setback = null;
         confirmed.ifPresent(_ -> leaveToNextRead());
         return confirmed;

@@ -9,6 +9,7 @@ import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,8 @@ final class Outcomes {
         unasked.failed(began, clock.now(), false);
         if (versions.hasTrial()) {
             trialFailed(why, AppRun.Exit.UNAVAILABLE);
+        } else if (mayFallBackFrom(versions.next()) && versions.fallBackToAnotherImage(why)) {
+            fellBack(why);
         } else {
             failed(why, began, false, false);
         }
@@ -157,11 +160,13 @@ final class Outcomes {
         }
     }
 
-    /** A job that fails may have done half its work, so an older build is no remedy. It is only tried again. */
     private boolean blamesItsVersion(WatchedRun run, AppRun.Exit exit) {
-        return !run.activity.hasBegun()
-                && exit != AppRun.Exit.UNAVAILABLE
-                && (app.visitors.areWaiting() || !job.mayBe(run.definition()));
+        return !run.activity.hasBegun() && exit != AppRun.Exit.UNAVAILABLE && mayFallBackFrom(run.definition());
+    }
+
+    /** A job that fails may have done half its work, so an older build is no remedy. It is only tried again. */
+    private boolean mayFallBackFrom(Definition version) {
+        return app.visitors.areWaiting() || !job.mayBe(version);
     }
 
     /** As after a failed trial, nobody is blamed or refused, and the next start follows at once. */

@@ -75,14 +75,18 @@ class DefinedAppsTest {
     }
 
     @Test
-    void norIfItsImageCannotBeFetched() {
+    void norIfItsImageCannotBeFetchedThoughItsFallbackServesUntilTheNextStart() {
         shop.definition = definition(2, "image", "missing");
         shop.fallback = definition(1);
 
         shop.visitEvery(0.5);
         box.pass(20);
+        assertThat(box.fetched).hasSize(1);
+        box.apps.restart(shop, () -> {});
+        box.pass(20);
 
-        assertThat(box.runs).isEmpty();
+        assertThat(shop.answers).containsOnly("200 from version 1").hasSizeGreaterThan(75);
+        assertThat(box.fetched).hasSize(2);
         assertThat(shop.versionsFailed).isEmpty();
     }
 

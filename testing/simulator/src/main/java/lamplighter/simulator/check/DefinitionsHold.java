@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A definition changes only as a command asked, from the version before it, so no change is lost and a failed deploy changes
  * nothing. A version has one digest, which every run of it has. A command is confirmed only once its version is stored. From then on no
- * run starts with an older version, and after a deploy none goes on. Only if a start of the newer one has failed may the last that served
+ * run starts with an older version, and after a deploy none goes on. Only if a start of the newer one has failed, or its image is missing, may the last that served
  * run instead.
  */
 final class DefinitionsHold extends Checker {
@@ -222,7 +222,8 @@ final class DefinitionsHold extends Checker {
         List<Definition> failed = neverReady.getOrDefault(run.app().id(), List.of());
         return run.definition().version() >= lineage.lastServed
                 && lineage.from(lineage.confirmed).stream()
-                        .anyMatch(wanted -> failed.stream().anyMatch(wanted::startsAs));
+                        .anyMatch(wanted -> Release.of(wanted) == Release.MISSING
+                                || failed.stream().anyMatch(wanted::startsAs));
     }
 
     /** An app with no definition is taken to have served without one. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import lamplighter.apps.RunTenure;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.simulator.fleet.Agent;
@@ -146,10 +147,22 @@ class FailedDeployTest extends Incident {
     }
 
     @Test
-    void theSuccessOfAFixAccusesNoBoxOnWhichTheBrokenVersionFailed() {
+    void aVersionWhoseImageCannotBeHadFailsNoVisitorOfTheLastThatServed() {
         open(4, 1);
+        complete(change(Verb.DEPLOY, Map.of("image", "v1:GOOD")));
         complete(change(Verb.SET, Map.of("image", "v2:MISSING")));
         complete(fleet.operator().restartApp(SHOP));
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void theSuccessOfAFixAccusesNoBoxOnWhichTheBrokenVersionFailed() {
+        open(4, 1);
+        complete(fleet.operator().deleteApp(SHOP)); // So that it has nothing to fall back to.
+        complete(change(Verb.CREATE, Map.of("image", "v2:MISSING")));
+        complete(fleet.operator().add(List.of(new Assignment(SHOP, SHOP)), false));
+        runFor(2);
         BoxMachine first = owner();
         for (int second = 0; second < 60 && shop().failedStarts().isEmpty(); second++) {
             var _ = send(false);
