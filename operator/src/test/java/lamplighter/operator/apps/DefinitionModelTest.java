@@ -78,6 +78,7 @@ class DefinitionModelTest extends DefinedFleet {
         Version changed(Map<String, String> given, String tagged) {
             var keys = new TreeMap<>(wanted.keys());
             given.forEach((key, value) -> keys.put(key, key.startsWith("secret.") ? sealed(value) : value));
+            keys.keySet().removeIf(key -> "".equals(given.get(key)));
             return new Version(keys, given.containsKey("image") ? tagged : wanted.build());
         }
 
@@ -159,7 +160,8 @@ class DefinitionModelTest extends DefinedFleet {
             case SET_THE_IMAGE -> setting(IMAGE);
             case SET_A_VARIABLE -> setting(keys("env.A=" + history.size() % 2));
             case DEPLOY_THE_IMAGE -> deploying(IMAGE);
-            case DEPLOY_A_SECRET -> deploying(keys("secret.B=1"));
+            case DEPLOY_A_SECRET ->
+                deploying(keys("secret.B=" + List.of("1", "2", "1", "").get(history.size() % 4)));
             case DEPLOY -> deploying(Map.of());
             case DEPLOY_WHERE_NOTHING_CAN_BE_TRIED -> {
                 cluster.canTryDeploys = false;
