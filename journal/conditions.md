@@ -41,14 +41,23 @@ find something. So a `DELETE` of a missing name, which the API answers with 200,
 The roster keeps its last 256 ids in its snapshot. Restarts, moves and `confirm-lost` have no single deciding write, and store their id in the catalog as they end.
 Storing it first would stop a repeat from finishing an interrupted move.
 
+Changes to a definition store their id in the app's log, which is part of their deciding write. An independent test of the commands found two holes in that.
+
+| what happened | cause | now |
+|---|---|---|
+| A repeated `apps set` gave one customer's variables to the next app of that name. | The log is deleted with its app. | The first call stores in the catalog which app it means. That costs a write of the catalog, for a caller who gives an id. |
+| The repeat of an interrupted `apps create` was told that it had made a rival's app, and the rival's repeat that the name was taken. | The id was stored with the name, but the first definition to arrive decides whose the app is. | The definition carries the id, and whoever finishes the app stores that one. |
+
 ## An app that does not exist
 
 A trial as a hosting platform took a site down with `--app shpo --replace`. It also sent a hostname after a refused create, and the corrected create then got 409.
 
 The simplest rule, never to make a named app, lost: the tutorial and most scripts for fleets with a default app make their apps that way, and there the new app works.
-So it is refused where it can only do harm: for a hostname that another app has, and in a fleet whose boxes all have the label `default-app=none`.
+So it is refused where it can only do harm: for a hostname that another app serves, and in a fleet whose boxes all have the label `default-app=none`.
 Letting `apps create` take over an empty app lost too, since it would give one customer another's hostname.
 
-What is left: with a default app, a mistyped name still gets a new hostname, even one beneath another app's wildcard, and a `PUT` after a refused create still makes an app. `app_id` rules both out.
+At first a name beneath another app's wildcard counted as new. But its visitors may be a whole site's, so it is refused too. The price is `--create-app` for those who sign customers up beneath a catch-all.
+
+What is left: with a default app, a mistyped name still gets a new hostname, and a `PUT` after a refused create still makes an app. `app_id` rules both out.
 
 The tests are `ConditionsTest` and `MissingAppTest`.

@@ -139,7 +139,8 @@ public final class AppDefinitions {
     private CompletableFuture<Defined> change(
             String name, DefinitionChange.Kind kind, Map<String, String> keys, @Nullable Long target, Duration limit) {
         AppRegistry registry = changes.registryOf(name);
-        return checked(keys).thenCompose(_ -> registry.read()).thenCompose(read -> {
+        Object[] command = {kind, name, new TreeMap<>(DefinitionKeys.withSecretsHidden(keys)), String.valueOf(target)};
+        return checked(keys).thenCompose(_ -> registry.readFor(command)).thenCompose(read -> {
             AppRow app = read.app();
             if (app == null) {
                 throw OperatorException.notFound("there is no app " + name);

@@ -204,7 +204,7 @@ final class DefinitionChange {
         if (kind == Kind.SET && !looksUp && intent.id() == null && versions.hasAsCurrent(next)) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
-            return after(() -> state.isDefined() ? registry.markDefined(app) : storeEmptyRecord(read));
+            return after(() -> state.isDefined() ? registry.markDefined(app, null) : storeEmptyRecord(read));
         } else if (needsItsPlace && !isSteered(read, next.constraint())) {
             hasSteered = true;
             return after(() -> steer(next.constraint()));
@@ -223,7 +223,7 @@ final class DefinitionChange {
                 kind == Kind.ROLLBACK && target == null,
                 looksUp,
                 read.roster().format() == Format.NEWEST,
-                intent.id());
+                kind == Kind.CREATE ? registry.creationId() : intent.id());
         DefinitionEdit edit =
                 isForItsBox() ? new DefinitionEdit.BeginDeploy(app, attempt) : new DefinitionEdit.SetNext(app, attempt);
         return Optional.of(List.of(
@@ -352,7 +352,7 @@ final class DefinitionChange {
         Optional<Versions.Outcome> failed = outcome.filter(last -> last.ending() != Versions.Ending.APPLIED);
         CompletableFuture<?> tidied = kind != Kind.CREATE
                 ? steerBack(versions.current().constraint())
-                : versions.mayRun() || failed.isEmpty() ? finishCreation() : registry.abandon(app);
+                : versions.mayRun() || failed.isEmpty() ? finishCreation(versions) : registry.abandon(app);
         return tidied.thenApply(_ -> {
             if (failed.isPresent()) {
                 throw new OperatorException(OperatorException.Kind.FAILED, reportOf(failed.get(), versions));
@@ -364,8 +364,13 @@ final class DefinitionChange {
     }
 
     /** A rival whose own image was missing may have abandoned the app. */
-    private CompletableFuture<?> finishCreation() {
-        return registry.markDefined(app).thenAccept(exists -> {
+    private CompletableFuture<?> finishCreation(Versions versions) {
+        RequestId madeBy = versions.log().stream()
+                .filter(end -> end.ending() == Versions.Ending.APPLIED)
+                .findFirst()
+                .map(Versions.Outcome::id)
+                .orElse(null);
+        return registry.markDefined(app, madeBy).thenAccept(exists -> {
             if (!exists) {
                 throw deleted();
             }

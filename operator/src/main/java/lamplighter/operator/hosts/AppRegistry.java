@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -13,10 +14,12 @@ import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.RequestRow;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,41 @@ public final class AppRegistry {
     }
 
     /**
+     * The first {@link #read} of a change to a definition. Under a request id, it is of the app that the first call with that id found.
+     *
+     * @param command see {@link Conditions#request}
+     */
+    public CompletableFuture<Read> readFor(Object... command) {
+        var checks = new CatalogConditions(changes.conditions(), command);
+        if (checks.request() == null) {
+            return read();
+        }
+        return edit(checks.namesWith(Stream.of(name)), draft -> {
+                    var _ = checks.earlierResult(draft); // It fails if another change has the id.
+                    Optional<AppId> meant = checks.aimedAt(draft);
+                    AppRow app = draft.app(name);
+                    if (meant.isPresent()) {
+                        return meant.get();
+                    } else if (app == null) {
+                        throw OperatorException.notFound("there is no app " + name);
+                    }
+                    checks.aim(draft, app.id());
+                    return app.id();
+                })
+                .thenCompose(meant -> read().thenApply(read -> {
+                    if (read.app() != null && !read.app().id().equals(meant)) {
+                        throw deletedSince();
+                    }
+                    return read;
+                }));
+    }
+
+    private OperatorException deletedSince() {
+        return OperatorException.conflict(
+                "this request was for an app %s which has been deleted since".formatted(name));
+    }
+
+    /**
      * Completes with the app that has the name. That has this id, unless there was one already.
      *
      * @param defined whether it is to take no hostname until {@link #markDefined}
@@ -75,11 +113,11 @@ public final class AppRegistry {
         creation = new CatalogConditions(changes.conditions(), "apps create", name, new TreeMap<>(keys));
         return writer.edit(creation.namesWith(Stream.of(name)), Progress.NONE, draft -> {
                     requested = creation.earlierResult(draft).map(AppId::new).orElse(null);
-                    if (requested != null) {
-                        AppRow made = draft.app(new AppRef(requested, name));
+                    AppId meant = creation.aimedAt(draft).orElse(requested);
+                    if (meant != null) {
+                        AppRow made = draft.app(new AppRef(meant, name));
                         if (made == null || made.isDeleting()) {
-                            throw OperatorException.conflict(
-                                    "this request has made app %s, which has been deleted since".formatted(name));
+                            throw deletedSince();
                         }
                         return new Read(made, draft.stored().head().version(), writer.roster());
                     }
@@ -88,8 +126,11 @@ public final class AppRegistry {
                     if (draft.app(name) == null) {
                         draft.createApp(name, id, constraint.apply(writer.roster()));
                         draft.put(requireNonNull(draft.app(name)).withDefined(defined));
-                        creation.record(draft, id);
-                        requested = changes.conditions().requestId() == null ? null : id;
+                        if (defined) {
+                            creation.aim(draft, id); // A rival's definition may yet be the first to reach its slot.
+                        } else {
+                            creation.record(draft, id);
+                        }
                     }
                     return new Read(draft.app(name), draft.stored().head().version(), writer.roster());
                 })
@@ -98,7 +139,12 @@ public final class AppRegistry {
                         : completedFuture(read));
     }
 
-    /** The app that {@link #create} found to be made under the caller's request id, by this command or by a repeat of it. */
+    /** The caller's request id, once it has called {@link #create}. */
+    public @Nullable RequestId creationId() {
+        return creation.request();
+    }
+
+    /** The app that was found to be made under the caller's request id, by this command or by a repeat of it. */
     public @Nullable AppId requested() {
         return requested;
     }
@@ -117,10 +163,18 @@ public final class AppRegistry {
         }
     }
 
-    /** The app may now run with no hostname, so it is no longer new: a raise must tell its slot. False if it has been deleted. */
-    public CompletableFuture<Boolean> markDefined(AppRef ref) {
-        return edit(draft -> {
+    /**
+     * The app may now run with no hostname, so it is no longer new: a raise must tell its slot. False if it has been deleted.
+     *
+     * @param madeBy the request id of the creation whose definition it has. That may be a rival, which has not stayed to hear so.
+     */
+    public CompletableFuture<Boolean> markDefined(AppRef ref, @Nullable RequestId madeBy) {
+        requested = creation.is(madeBy) ? ref.id() : requested;
+        return edit(Stream.concat(Stream.of(name), Stream.ofNullable(madeBy).map(RequestRow::nameOf)), draft -> {
             AppRow app = draft.app(ref);
+            if (app != null && app.isBeingCreated() && madeBy != null) {
+                draft.put(new RequestRow(madeBy, app.id().text(), draft.version()));
+            }
             if (app != null && !app.isDeleting() && (!app.defined() || app.isBeingCreated())) {
                 draft.put(
                         app.with(app.status() == AppRow.Status.NEW ? AppRow.Status.LIVE : app.status(), draft.version())
@@ -156,7 +210,11 @@ public final class AppRegistry {
     }
 
     private <T> CompletableFuture<T> edit(Function<CatalogDraft, T> change) {
-        return writer.edit(Stream.of(name), Progress.NONE, draft -> {
+        return edit(Stream.of(name), change);
+    }
+
+    private <T> CompletableFuture<T> edit(Stream<String> names, Function<CatalogDraft, T> change) {
+        return writer.edit(names, Progress.NONE, draft -> {
             noteRead(draft);
             return change.apply(draft);
         });

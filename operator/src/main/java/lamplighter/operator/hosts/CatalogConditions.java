@@ -13,9 +13,11 @@ import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.RequestRow;
 import lamplighter.protocol.state.catalog.Row;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One command's {@link Conditions}, checked in the edit that decides it. Its {@link RequestRow} is part of the same commit, so a repeat
@@ -25,8 +27,8 @@ final class CatalogConditions {
     /** The result of a removal that found nothing. The API counts that as done, so its repeat must not remove what has come since. */
     private static final String NOTHING_THERE = "-";
 
-    /** In place of the result of a change that was taken back, and counts as refused. */
-    private static final String TAKEN_BACK = "x";
+    /** Begins what is no result. The id of the app that the request is {@linkplain #aim aimed} at may follow. */
+    private static final String UNDECIDED = "?";
 
     private final Conditions conditions;
     private final Optional<RequestId> request;
@@ -50,7 +52,7 @@ final class CatalogConditions {
         FormatCheck.requireNewest(draft.roster(), "a request id");
         for (Row row : draft.rows(RequestRow.nameOf(request.get()))) {
             if (row instanceof RequestRow made
-                    && !made.result().equals(TAKEN_BACK)
+                    && !made.result().startsWith(UNDECIDED)
                     && ConditionCheck.isRepeat(request.get(), List.of(made.request()))) {
                 if (made.result().equals(NOTHING_THERE)) {
                     throw OperatorException.notFound("there was nothing to remove when this request was first made");
@@ -65,8 +67,33 @@ final class CatalogConditions {
         request.ifPresent(made -> draft.put(new RequestRow(made, result.toString(), draft.version())));
     }
 
+    /** For a change that the app's binding decides. That goes with the app, and a repeat must not reach the next one of its name. */
+    void aim(CatalogDraft draft, AppId app) {
+        record(draft, UNDECIDED + app);
+    }
+
+    Optional<AppId> aimedAt(CatalogDraft draft) {
+        return request.stream()
+                .flatMap(own -> draft.rows(RequestRow.nameOf(own)).stream())
+                .flatMap(row -> row instanceof RequestRow begun && is(begun.request())
+                        ? Stream.of(begun.result())
+                        : Stream.empty())
+                .filter(result -> result.startsWith(UNDECIDED) && !result.equals(UNDECIDED))
+                .map(result -> new AppId(result.substring(UNDECIDED.length())))
+                .findAny();
+    }
+
     void forget(CatalogDraft draft) {
-        record(draft, TAKEN_BACK);
+        record(draft, UNDECIDED);
+    }
+
+    @Nullable
+    RequestId request() {
+        return request.orElse(null);
+    }
+
+    boolean is(@Nullable RequestId other) {
+        return other != null && other.equals(request());
     }
 
     /** Runs a decision that may find nothing to remove. */

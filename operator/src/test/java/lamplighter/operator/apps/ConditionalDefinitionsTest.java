@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lamplighter.operator.status.AppReport;
+import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.state.app.Versions;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to a definition whose caller gives a precondition or a request id. */
 class ConditionalDefinitionsTest extends DefinedFleet {
@@ -45,6 +54,57 @@ class ConditionalDefinitionsTest extends DefinedFleet {
         world.await(change.apply(given(seen, "once")));
 
         assertThat(stored()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @MethodSource("changes")
+    void norDoesItReachALaterAppOfThatName(Change change) {
+        world.await(change.apply(given(null, "once")));
+        world.await(cluster.changes.deleteApp(SHOP));
+        cluster.add(SHOP, SHOP);
+        deploy("command=anothers");
+        deploy("command=anothers too");
+        Versions before = stored();
+
+        assertThatThrownBy(() -> world.await(change.apply(given(null, "once"))))
+                .hasMessageContaining("has been deleted since");
+
+        assertThat(stored()).isEqualTo(before);
+    }
+
+    /** Ann's command is killed after each of its steps in turn, so in some rounds Bob finishes the app that she began, with either's definition. */
+    @Test
+    void aRepeatedCreationSucceedsOnlyForTheOneWhoseDefinitionTheAppHas() {
+        var owners = new HashSet<String>();
+        for (int millis = 0; !owners.contains("ann"); millis++) {
+            String name = "new-" + millis;
+            BiFunction<Context, String, CompletableFuture<?>> create = (context, who) -> definitionsOf(
+                            context.sentBy(Sender.SELF.with(new Conditions(List.of(), who + name))))
+                    .create(name, keys("command=" + who));
+            TestWorld.Machine killed = world.machine(name);
+            var _ = create.apply(killed.context(), "ann");
+            world.runFor(Duration.ofMillis(millis));
+            killed.kill();
+            world.runFor(Duration.ofMillis(200));
+
+            var winners = new ArrayList<String>();
+            for (String who : List.of("bob", "ann", "bob")) {
+                CompletableFuture<?> answer = create.apply(cluster.context, who);
+                world.runUntil(answer::isDone);
+                if (!answer.isCompletedExceptionally()) {
+                    winners.add(who);
+                }
+            }
+
+            String owner = world.await(AppReport.ofApp(cluster.context, name))
+                    .versions()
+                    .current()
+                    .command()
+                    .orElseThrow();
+            assertThat(winners).as(name).isEqualTo(owner.equals("ann") ? List.of("ann") : List.of("bob", "bob"));
+            owners.add(owner);
+        }
+        assertThat(owners).contains("bob");
     }
 
     @ParameterizedTest
@@ -115,6 +175,15 @@ class ConditionalDefinitionsTest extends DefinedFleet {
         world.await(given(null, "once").set(SHOP, keys("env.A=1")));
 
         assertThatThrownBy(() -> world.await(given(null, "once").set(SHOP, keys("env.A=2"))))
+                .hasMessageContaining("used for another change");
+    }
+
+    @Test
+    @ExpectedToFail(value = "An id's digest leaves secrets' values out.", withExceptions = AssertionError.class)
+    void evenIfTheOtherDiffersOnlyInASecretsValue() {
+        world.await(given(null, "once").set(SHOP, keys("secret.A=1")));
+
+        assertThatThrownBy(() -> world.await(given(null, "once").set(SHOP, keys("secret.A=2"))))
                 .hasMessageContaining("used for another change");
     }
 
