@@ -70,5 +70,8 @@ In the simulator every lookup finds a new build, and `DefinitionsHold` holds eac
 Of 2,500 fresh seeds, one found the creation's bug above, and 7301093 failed `OneServer` on a slot that a sealed box had disowned, with no definition involved. With a stream of changes to definitions in every seed, four times as dense as usual, one of 1,500 failed `Recovers`, and is open.
 A scheduled app had been set to a version that never listens, and its schedule started that as a job. A sound version that was set next waited for the job's time limit, and visitors were refused meanwhile.
 
+Seed 51102920 was the checker's error. It follows no write during a recovery, and so missed a first digest that a box stored just after the halt.
+It now reads that digest from the bucket.
+
 Two seeds of 0.6.1's last campaign were that checker's errors. In 9717427 a set's answer came after its app had been deleted and imported again under the same id, and was judged against the new app. An id is no longer given twice.
 In 9712147 the catalog went back past a deletion, and the checker demanded the deleted definition. It now forgets a definition that was deleted.

@@ -212,10 +212,21 @@ final class DefinitionsHold extends Checker {
         } else if (definition.version() == lineage.current.version()
                 && !lineage.mayBeLost
                 && !definition.lacksDigest()
-                && !Objects.equals(definition.digest(), lineage.current.digest())) {
+                && !Objects.equals(
+                        definition.digest(), storedDigest(lineage, run.app().id()))) {
             throw broken("%s started %s with %s, but the bucket has %s"
                     .formatted(agent.machine(), run.app(), definition, lineage.current));
         }
+    }
+
+    /** A lineage stands still during a recovery, and a box that has yet to hear of the halt may store a first digest then. */
+    private @Nullable String storedDigest(Lineage lineage, AppId id) {
+        AppRow app = history.catalog().app(id);
+        if (app == null || !lineage.current.lacksDigest()) {
+            return lineage.current.digest();
+        }
+        Definition stored = history.versionsOf(app).current();
+        return stored.version() == lineage.current.version() ? stored.digest() : null;
     }
 
     private boolean isFallback(Lineage lineage, RunTenure run) {
