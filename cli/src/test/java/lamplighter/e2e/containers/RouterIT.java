@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -196,9 +197,7 @@ class RouterIT {
         }
         assertThat(flowsOfContainers()).isEqualTo(6 * 256 + 16_384);
 
-        DatagramSocket collector =
-                keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
-        collector.setSoTimeout(MILLIS);
+        DatagramSocket collector = collector();
         send(container(router), DATABASE);
         collector.receive(new DatagramPacket(new byte[1], 1));
         connect(first, DATABASE, MILLIS);
@@ -266,8 +265,125 @@ class RouterIT {
                 .as("a container would have refused")
                 .isInstanceOf(SocketTimeoutException.class);
 
+        routers.removeFirst().close();
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
         sh("nft delete table ip lamplighter-forwarding");
         connect(stranger, DATABASE, MILLIS);
+    }
+
+    /** The box that had turned forwarding on is gone by then. */
+    @Test
+    void norDoesAFlushMakeItOne() throws IOException {
+        var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);
+        router();
+        routers.removeFirst().close();
+        router();
+
+        sh("nft flush ruleset");
+
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+        await().atMost(PATIENCE).until(() -> sh("nft list tables").contains("lamplighter-forwarding"));
+        routers.removeFirst().close();
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+    }
+
+    @Test
+    void theMachinesPortForwardsCatchOnlyWhatIsSentToIt() throws IOException {
+        Container shop = container(router());
+        NetworkNamespace lan = neighbour("lan", "10.1.2.1", "10.1.2.3");
+        ServerSocket hidden = keep(lan.inside(ServerSocketChannel::open))
+                .bind(new InetSocketAddress(8080))
+                .socket();
+        hidden.setSoTimeout(MILLIS);
+        sh("nft 'table ip ports { chain in { type nat hook prerouting priority dstnat;"
+                + " tcp dport { 81, 5432 } dnat to 10.1.2.3:8080; }; }'");
+
+        connect(shop, DATABASE, MILLIS);
+        connect(shop, ON_THE_MACHINE, MILLIS).getOutputStream().write(7);
+
+        Socket published = keep(hidden.accept());
+        published.setSoTimeout(MILLIS);
+        assertThat(published.getInputStream().read()).isEqualTo(7);
+        accept();
+    }
+
+    @Test
+    void aContainerCannotTakeThePortOfAServiceOfTheMachine() throws IOException {
+        DatagramSocket collector = collector();
+        DatagramChannel app = keep(container(router()).network().inside(DatagramChannel::open));
+
+        app.bind(new InetSocketAddress(7946)).send(ByteBuffer.allocate(1), DATABASE);
+
+        var packet = new DatagramPacket(new byte[1], 1);
+        collector.receive(packet);
+        assertThat(packet.getPort()).isBetween(32_768, 60_999);
+    }
+
+    @Test
+    void aContainerLeavesFromTheAddressThatTheMachinesRouteNames() throws IOException {
+        var far = new InetSocketAddress("203.0.113.9", 5432);
+        in(world, "ip address add 203.0.113.9/32 dev in");
+        ServerSocket server =
+                keep(world.inside(ServerSocketChannel::open)).bind(far).socket();
+        sh("ip address add 198.51.100.77/24 dev out; ip route add default via $1 src 198.51.100.77", Machine.OUTSIDE);
+        Container shop = container(router());
+
+        connect(shop, far, MILLIS);
+        connect(shop, DATABASE, MILLIS);
+
+        assertThat(keep(server.accept()).getInetAddress().getHostAddress()).isEqualTo("198.51.100.77");
+        assertThat(accept().getInetAddress().getHostAddress()).isEqualTo(Machine.OWN);
+    }
+
+    @Test
+    void theFirstDatagramThatExceedsTheMachinesMtuArrives() throws IOException {
+        sh("ip link set out mtu 1280");
+        DatagramSocket collector = collector();
+
+        keep(container(router()).network().inside(DatagramChannel::open)).send(ByteBuffer.allocate(1400), DATABASE);
+
+        var packet = new DatagramPacket(new byte[1500], 1500);
+        collector.receive(packet);
+        assertThat(packet.getLength()).isEqualTo(1400);
+    }
+
+    @Test
+    void anAttemptThatWasGivenUpCountsNoLonger() throws IOException {
+        Container shop = container(router());
+        cutTheDatabaseOff();
+        try (var app = shop.network().inside(SocketChannel::open)) {
+            app.configureBlocking(false);
+            app.connect(DATABASE);
+        }
+
+        // By default the machine would keep it for two minutes.
+        await().atMost(Duration.ofMinutes(1)).until(() -> flowsOfContainers() == 0);
+    }
+
+    @Test
+    void everyPeerIsToldThoughThereAreMoreThanCanBeToldTwice() throws IOException {
+        Container shop = container(router());
+        for (int i = 0; i < 1200; i++) {
+            connect(shop, DATABASE, MILLIS);
+            accept();
+        }
+        database.close();
+        // Each has to wait for its answer, as one to a distant peer does.
+        in(world, "nft 'table ip far { chain out { type filter hook output priority 0; tcp flags rst drop; }; }'");
+
+        routers.removeFirst().close();
+
+        await().atMost(PATIENCE).until(() -> in(world, "ss -Htn state established | wc -l"), "0"::equals);
+    }
+
+    private DatagramSocket collector() throws IOException {
+        DatagramSocket collector =
+                keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
+        collector.setSoTimeout(MILLIS);
+        return collector;
     }
 
     private Router router() throws IOException {

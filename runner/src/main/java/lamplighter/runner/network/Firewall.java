@@ -42,8 +42,13 @@ public record Firewall(List<Destination> allowed, List<Destination> denied) {
             }
             """;
 
-    /** They judge before the machine's other rules change a destination, as Docker's do for a published port. Nobody gets a port below 1024, which NFS would trust. */
-    String rules(Subnet subnet) {
+    /**
+     * They judge before the machine's other rules change a destination. Those may then change only an address of the machine's own, as
+     * Docker's do for a published port: a rule that forwards every port 80 would take a container where it was not allowed to go.
+     *
+     * @param ports those of the machine that flows may have, as FIRST-LAST
+     */
+    String rules(Subnet subnet, String ports) {
         return """
                 table ip %1$s {
                   flags owner
@@ -51,7 +56,7 @@ public record Firewall(List<Destination> allowed, List<Destination> denied) {
                   set flows { type ipv4_addr . inet_proto; flags dynamic; size 65535; }
                   set assured { type ipv4_addr . inet_proto; flags dynamic; size 65535; }
                   set shared { type inet_proto; flags dynamic; size 2; }
-                  ct timeout closed { protocol tcp; l3proto ip; policy = { time_wait: 3, close: 3 }; }
+                  ct timeout closed { protocol tcp; l3proto ip; policy = { syn_sent: 10, time_wait: 3, close: 3 }; }
                   ct timeout unanswered { protocol udp; l3proto ip; policy = { unreplied: 10 }; }
                   %2$s
                   chain admit {
@@ -84,13 +89,19 @@ public record Firewall(List<Destination> allowed, List<Destination> denied) {
                     type filter hook output priority filter
                     oifname "%1$s" ct state new goto refuse
                   }
+                  chain stay {
+                    type nat hook prerouting priority -199
+                    iifname "%1$s" fib daddr type != local dnat to ip daddr
+                  }
+                  chain sources {}
                   chain leave {
                     type nat hook postrouting priority srcnat - 1
-                    iifname "%1$s" meta l4proto { tcp, udp } masquerade to :1024-65535
+                    iifname "%1$s" jump sources
+                    iifname "%1$s" meta l4proto { tcp, udp } masquerade to :%11$s
                   }
                   chain arrive {
                     type nat hook input priority 99
-                    iifname "%1$s" meta l4proto { tcp, udp } snat to ip daddr : 1024-65535
+                    iifname "%1$s" meta l4proto { tcp, udp } snat to ip daddr : %11$s
                   }
                 }
                 """.formatted(
@@ -103,7 +114,23 @@ public record Firewall(List<Destination> allowed, List<Destination> denied) {
                         NEVER,
                         each(allowed, "goto admit"),
                         NOT_OUTSIDE + ", " + PRIVATE,
-                        each(denied, "goto refuse"));
+                        each(denied, "goto refuse"),
+                        ports);
+    }
+
+    /** Gives each flow the address that its route names, as the machine's own connections get. Masquerading would take its link's first. */
+    static String sources(Subnet subnet, List<Links.Route> routes, String ports) {
+        String chain = "ip " + subnet.name() + " sources";
+        return routes.stream()
+                .map(route -> "add rule %s %s %s %s\n"
+                        .formatted(
+                                chain,
+                                route.to().match(),
+                                route.link() == 0 ? "" : "meta oif " + route.link(),
+                                route.source() == null
+                                        ? "return"
+                                        : "meta l4proto { tcp, udp } snat to " + route.source() + ":" + ports))
+                .collect(joining("", "flush chain " + chain + "\n", ""));
     }
 
     private static String each(List<Destination> destinations, String verdict) {

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.Nftables;
 import lamplighter.runner.tools.Tool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the machine forward a box's packets. Docker and ufw make iptables drop what no rule of its own accepts, and an accept in another
@@ -26,20 +27,53 @@ final class Forwarding {
     private static final Pattern OWN_RULE =
             Pattern.compile("(?m)^-A FORWARD (-[io]) " + Subnet.LINK_PREFIX + "([0-9]{1,4}) -j ACCEPT$");
 
+    private static final String BARRIER = "table ip lamplighter-forwarding";
+
+    private final Nftables nftables;
+    private final String ownBarrier;
+
+    /** As nftables last listed it. */
+    private @Nullable String barrier;
+
     /** @param direction {@code -i} or {@code -o} */
     record Rule(String direction, Subnet subnet) {}
 
-    private Forwarding() {}
+    Forwarding(Nftables nftables, Subnet subnet) {
+        this.nftables = nftables;
+        ownBarrier = "table ip " + subnet.name() + "-forwarding";
+    }
 
     /**
      * Forwarding stays on, since others may come to rely on it. So does a table that keeps the machine from becoming a router between the
-     * networks that it has now.
+     * networks that it has now. A reload of the firewall flushes that table, so the guard owns a copy, and puts the original back.
      */
-    static void turnOn(Nftables nftables) throws IOException {
+    void keepOn() throws IOException {
         Path all = SETTINGS.resolve("ip_forward");
-        if (!isOff(all)) {
-            return;
+        boolean isOff = isOff(all);
+        if (isOff) {
+            raiseBarrier();
         }
+        if (nftables.run("list tables ip").lines().anyMatch(BARRIER::equals)) {
+            copyBarrier();
+        } else if (barrier != null) {
+            nftables.run(barrier);
+        }
+        if (isOff) {
+            Files.writeString(all, "1");
+            LOG.log(INFO, "turned net.ipv4.ip_forward on, for the containers");
+        }
+    }
+
+    private void copyBarrier() throws IOException {
+        String listed = nftables.run("list " + BARRIER);
+        if (!listed.equals(barrier)) {
+            nftables.run((barrier == null ? "" : "delete " + ownBarrier + "\n")
+                    + listed.replace(BARRIER + " {", ownBarrier + " { flags owner;"));
+            barrier = listed;
+        }
+    }
+
+    private void raiseBarrier() throws IOException {
         List<String> closed = new ArrayList<>();
         try (Stream<Path> links = Files.list(SETTINGS.resolve("conf"))) {
             for (Path link : links.toList()) {
@@ -64,8 +98,6 @@ final class Forwarding {
                     }
                     """.formatted(closed.stream().collect(joining("\", \"", "\"", "\""))));
         }
-        Files.writeString(all, "1");
-        LOG.log(INFO, "turned net.ipv4.ip_forward on, for the containers");
     }
 
     private static boolean isOff(Path setting) throws IOException {

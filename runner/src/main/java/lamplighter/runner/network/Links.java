@@ -1,16 +1,25 @@
 package lamplighter.runner.network;
 
+import static java.util.Comparator.comparingInt;
 import static lamplighter.runner.linux.Netlink.CREATE;
 import static lamplighter.runner.linux.Netlink.attribute;
+import static lamplighter.runner.linux.Netlink.attributes;
 import static lamplighter.runner.linux.Netlink.nested;
 import static lamplighter.runner.linux.Netlink.struct;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.Inet4Address;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.node.SystemCall;
 import lamplighter.runner.linux.Netlink;
+import org.jspecify.annotations.Nullable;
 
 /** The links and routes of the network namespace in which it was opened, through rtnetlink(7). Forking {@code ip} would cost each sandbox more than the rest of its network. */
 final class Links implements AutoCloseable {
@@ -21,11 +30,13 @@ final class Links implements AutoCloseable {
     private static final int RTM_GETLINK = 18;
     private static final int RTM_NEWADDR = 20;
     private static final int RTM_NEWROUTE = 24;
+    private static final int RTM_GETROUTE = 26;
     private static final int RTM_NEWNEIGH = 28;
     private static final int NLM_F_REPLACE = 0x100;
     private static final int NLM_F_EXCL = 0x200;
     private static final int IFLA_ADDRESS = 1;
     private static final int IFLA_IFNAME = 3;
+    private static final int IFLA_MTU = 4;
     private static final int IFLA_LINKINFO = 18;
     private static final int IFLA_GROUP = 27;
     private static final int IFLA_NET_NS_FD = 28;
@@ -38,6 +49,9 @@ final class Links implements AutoCloseable {
     private static final int RTA_DST = 1;
     private static final int RTA_OIF = 4;
     private static final int RTA_GATEWAY = 5;
+    private static final int RTA_PREFSRC = 7;
+    private static final int RTA_METRICS = 8;
+    private static final int RTAX_MTU = 2;
     private static final int IFF_UP = 1;
     private static final int RTNH_F_ONLINK = 4;
     private static final short NUD_PERMANENT = 0x80;
@@ -53,6 +67,12 @@ final class Links implements AutoCloseable {
     static final String MAC = "02:00:00:00:00:01";
 
     private final Netlink kernel = new Netlink(Netlink.ROUTE);
+
+    /**
+     * @param link its index, or 0 if the route has several
+     * @param source the address that it gives the namespace's own connections, if it names one
+     */
+    record Route(Destination to, int link, @Nullable String source) {}
 
     Links() throws IOException {}
 
@@ -96,8 +116,10 @@ final class Links implements AutoCloseable {
     /**
      * Sets the link up, and sends that prefix over it in frames for that MAC address. It may be repeated. The neighbour is permanent,
      * because by default a whole machine may learn only 1,024.
+     *
+     * @param mtu 0 for the link's own
      */
-    void route(String prefix, int bits, int index, String mac) throws IOException {
+    void route(String prefix, int bits, int index, String mac, int mtu) throws IOException {
         setUp(index);
         byte[] neighbour = struct(12)
                 .put(AF_INET)
@@ -120,7 +142,55 @@ final class Links implements AutoCloseable {
                 header,
                 attribute(RTA_DST, bytesOf(prefix)),
                 attribute(RTA_GATEWAY, bytesOf(NEXT_HOP)),
-                attribute(RTA_OIF, index));
+                attribute(RTA_OIF, index),
+                attribute(RTA_METRICS, attribute(RTAX_MTU, mtu)));
+    }
+
+    /** Those of the main table, in the order in which the kernel tries them. */
+    List<Route> routes() throws IOException {
+        List<Route> found = new ArrayList<>();
+        kernel.ask(
+                RTM_GETROUTE,
+                Netlink.DUMP,
+                entry -> {
+                    if (entry.get(4) == RT_TABLE_MAIN && entry.get(7) == RTN_UNICAST) {
+                        found.add(routeOf(entry.get(1), attributes(entry, 12)));
+                    }
+                },
+                struct(12).put(AF_INET).array());
+        found.sort(comparingInt(route -> -route.to().bits())); // Those of one prefix come by their metric.
+        return found;
+    }
+
+    private static Route routeOf(int bits, Map<Integer, ByteBuffer> fields) {
+        ByteBuffer prefix = fields.get(RTA_DST);
+        ByteBuffer link = fields.get(RTA_OIF);
+        ByteBuffer source = fields.get(RTA_PREFSRC);
+        return new Route(
+                new Destination(prefix == null ? "0.0.0.0" : textOf(prefix), bits, 0),
+                link == null ? 0 : link.getInt(0),
+                source == null ? null : textOf(source));
+    }
+
+    private static String textOf(ByteBuffer address) {
+        return InetAddresses.fromInteger(address.order(ByteOrder.BIG_ENDIAN).getInt(0))
+                .getHostAddress();
+    }
+
+    /** Of the links that are up, if it is between those two. */
+    int smallestMtu(int least, int most) throws IOException {
+        var smallest = new AtomicInteger(most);
+        kernel.ask(
+                RTM_GETLINK,
+                Netlink.DUMP,
+                entry -> {
+                    ByteBuffer mtu = attributes(entry, 16).get(IFLA_MTU);
+                    if (mtu != null && (entry.getInt(8) & IFF_UP) != 0 && mtu.getInt(0) >= least) {
+                        smallest.accumulateAndGet(mtu.getInt(0), Math::min);
+                    }
+                },
+                link(0, 0));
+        return smallest.get();
     }
 
     /** With its other end, if it exists. */

@@ -148,11 +148,11 @@ public final class Router {
         try (var own = NetworkNamespace.inside(inside, Links::new)) {
             links.addPair(name, "eth0", inside);
             int outer = links.indexOf(name);
-            links.route(name, 32, outer, Links.MAC);
+            links.route(name, 32, outer, Links.MAC, 0);
             int inner = own.indexOf("eth0");
             own.setUp(Links.LOOPBACK);
             own.addAddress(inner, name);
-            own.route("0.0.0.0", 0, inner, Links.MAC);
+            own.route("0.0.0.0", 0, inner, Links.MAC, uplink.mtu());
             var link = new RunLink(this, links, outer, address, inside);
             link.setReach(Reach.OPEN);
             all.add(link);

@@ -1,6 +1,9 @@
 package lamplighter.runner.network;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import lamplighter.node.SystemCall;
@@ -17,17 +20,39 @@ final class Uplink {
 
     private static final String NOBODY = "02:00:00:00:00:02";
 
+    private static final int LEAST_MTU = 576;
+    private static final int VETH_MTU = 1500;
+
+    /** Each becomes a rule. Of more, the widest are followed. */
+    private static final int MOST_ROUTES = 1000;
+
     private final Nftables nftables = new Nftables();
     private final Links machine = new Links();
     private final Subnet subnet = takeSubnet();
     private final SystemCall.Descriptor namespace;
     private final Links router;
+    private final Forwarding forwarding = new Forwarding(nftables, subnet);
+    private final String ports = ephemeralPorts();
+    private List<Links.Route> routes = List.of();
+    private volatile int mtu = VETH_MTU;
 
     Uplink(Firewall firewall, SystemCall.Descriptor namespace, Links router) throws IOException {
         this.namespace = namespace;
         this.router = router;
-        nftables.run(firewall.rules(subnet));
+        nftables.run(firewall.rules(subnet, ports));
         keepUp();
+    }
+
+    /** A flow keeps its container's port if that is among these. Any other could be a service's, whose traffic the flow would take. */
+    private static String ephemeralPorts() throws IOException {
+        return Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                .getFirst()
+                .replaceAll("\\s+", "-");
+    }
+
+    /** For a container's route, or the first datagram that the machine cannot forward whole would be lost. Any thread may ask. */
+    int mtu() {
+        return mtu;
     }
 
     private Subnet takeSubnet() throws IOException {
@@ -54,9 +79,20 @@ final class Uplink {
         } catch (Netlink.Refusal _) {
             index = addLink();
         }
-        machine.route(subnet.start(), Subnet.BITS, index, Links.MAC);
-        router.route("0.0.0.0", 0, router.indexOf(DEVICE), NOBODY);
-        Forwarding.turnOn(nftables);
+        machine.route(subnet.start(), Subnet.BITS, index, Links.MAC, 0);
+        router.route("0.0.0.0", 0, router.indexOf(DEVICE), NOBODY, 0);
+        forwarding.keepOn();
+        mtu = machine.smallestMtu(LEAST_MTU, VETH_MTU);
+        followRoutes();
+    }
+
+    private void followRoutes() throws IOException {
+        List<Links.Route> all = machine.routes();
+        List<Links.Route> now = List.copyOf(all.subList(Math.max(0, all.size() - MOST_ROUTES), all.size()));
+        if (!now.equals(routes)) {
+            nftables.run(Firewall.sources(subnet, now, ports));
+            routes = now;
+        }
     }
 
     private int addLink() throws IOException {

@@ -20,7 +20,7 @@ public final class Redials implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Redials.class.getName());
     private static final int GAP_SECONDS = 2;
 
-    /** Each takes a descriptor. Further connections get only their reset. */
+    /** Each takes a descriptor. Further connections get one try, whose answer the kernel resets by itself. */
     private static final int MOST = 1000;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -38,6 +38,9 @@ public final class Redials implements AutoCloseable {
         var redial = new Redial(address, peer);
         thread.execute(() -> {
             try {
+                if (byEnds.size() >= MOST) {
+                    new Dial(address, peer).hangUp();
+                }
                 if (!take(redial)) {
                     return;
                 }
