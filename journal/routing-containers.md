@@ -76,6 +76,22 @@ The CPU is saved by making links through netlink, where the guard forked `ip`. E
   mattered. `LateDataTest.likewiseFromANetworkNamespaceOfItsOwn` failed until the guard pushed every socket after a freeze.
 - In a namespace with only loopback, Netty warned at each command that it found no MAC address. The launcher now gives it one.
 
+## What an independent test found
+
+A routed packet meets other rules and defaults than a socket of the machine does. Each of these but the last passed under 0.6.1, and has a test in `RouterIT`.
+
+| on a machine that | what happened | now |
+|---|---|---|
+| Forwards port 80 with `PREROUTING --dport 80 -j DNAT`, and no `-d` | A container that asked for a public server reached the private one. With `REDIRECT` it reached nothing. | A chain that comes first translates each foreign destination to itself, and the kernel asks no other. |
+| Did not forward, and reloads its firewall | The flush took `lamplighter-forwarding`, and strangers reached its private network from then on. | The guard owns a copy, and puts the original back. `flags persist` would need Linux 6.9. |
+| Has a UDP service on port 7946 | A container that sent from that port kept it, and got what the peer sent to the service. | Flows get only ephemeral ports. Random ones would not protect a service among those either, and would break STUN. |
+| Names a `src` in its routes | Masquerading ignores that, so the database saw another address. | A rule for each route of the main table |
+| Has an MTU of 1,280 | Each run lost its first datagram of 1,400 bytes. | A container's route has the machine's smallest MTU. |
+| Loses its guard, with 1,500 sessions open | 499 were never told. | Those past the 1,000 that are repeated get one try. |
+| Has an app whose cache is silent | 100 abandoned attempts a second used up its 4,096 connections, since each counted for two minutes. | Each counts for 10 s. |
+
+[R1](bugs/R1-sessions-outlive-agent-and-guard.md) is open. No write came late, and 300 wakes left no descriptor, flow or session behind.
+
 ## Tests that changed
 
 | before | now |

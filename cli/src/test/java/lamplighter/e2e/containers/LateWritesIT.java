@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app's database is on another machine, and the way there can be cut. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -230,6 +232,34 @@ class LateWritesIT {
         }
 
         assertThat(heal()).containsExactly("up", "first", "ended");
+    }
+
+    /** The cut makes sure that no close slips out as the link goes. A socket of the machine would repeat its close. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/R1-sessions-outlive-agent-and-guard.md", withExceptions = Gap.class)
+    void aContainersSessionEndsThoughAgentAndGuardDieTogether() {
+        Daemon box = startWithContainers("a");
+        await().atMost(PATIENCE).until(() -> inContainer("echo up"), "up"::equals);
+        inContainer("echo first >/tmp/q; (tail -f /tmp/q | nc " + Machine.OUTSIDE + " 5432) >/dev/null 2>&1 &");
+        cutAfterTheFirstWrite();
+        ProcessHandle client = client(box).orElseThrow();
+        TestImages.sh(
+                "kill -STOP $1 $2; kill -KILL $1 $2",
+                box.process().pid(),
+                guardOf(box).pid());
+        await().atMost(PATIENCE).until(() -> client.info().command().isEmpty());
+        machine.sh("nsenter --net=world nft delete table inet cut");
+
+        try {
+            await().atMost(Duration.ofSeconds(10))
+                    .until(() -> Files.readAllLines(dir.resolve("database")).contains("ended"));
+        } catch (ConditionTimeoutException _) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     @Test
