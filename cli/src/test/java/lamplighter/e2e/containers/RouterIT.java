@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The containers' network with no box. This test's own namespace is the machine, and it holds the sockets of containers and peers. */
 class RouterIT {
@@ -377,6 +378,37 @@ class RouterIT {
         routers.removeFirst().close();
 
         await().atMost(PATIENCE).until(() -> in(world, "ss -Htn state established | wc -l"), "0"::equals);
+    }
+
+    /** Each takes the other's ports, so it does not matter whose clock is behind. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/R2-containers-meet-each-others-closed-connections.md",
+            withExceptions = Gap.class)
+    void aPortThatANeighbourHasJustUsedNeedsNoSecondTry() throws IOException {
+        Router router = router();
+        List<Container> both = List.of(container(router), container(router));
+        for (int round = 0; round < 2; round++) {
+            await().atMost(PATIENCE).until(() -> flowsOfContainers() == 0);
+            for (int port = 40_000; port < 40_040; port++) {
+                try (var app = both.get((port + round) % 2).network().inside(SocketChannel::open)) {
+                    app.bind(new InetSocketAddress(port)).connect(DATABASE);
+                    database.accept().close();
+                    assertThat(app.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+                }
+            }
+        }
+
+        for (Container each : both) {
+            String repeats = in(each.network(), "nstat -asz TcpExtTCPSynRetrans | awk 'NR > 1 {print $2}'");
+            if (Integer.parseInt(repeats) > 0) {
+                throw new Gap();
+            }
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     private DatagramSocket collector() throws IOException {
