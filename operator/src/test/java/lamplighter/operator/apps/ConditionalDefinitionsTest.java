@@ -179,7 +179,9 @@ class ConditionalDefinitionsTest extends DefinedFleet {
     }
 
     @Test
-    @ExpectedToFail(value = "An id's digest leaves secrets' values out.", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/G634-request-id-ignores-a-secrets-value.md",
+            withExceptions = AssertionError.class)
     void evenIfTheOtherDiffersOnlyInASecretsValue() {
         world.await(given(null, "once").set(SHOP, keys("secret.A=1")));
 
