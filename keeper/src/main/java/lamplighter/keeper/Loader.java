@@ -148,13 +148,18 @@ final class Loader {
         objects = reader;
         try {
             reader.read(Index.layersOf(wanted), layers -> {
+                Index index;
                 try {
-                    loaded = new Loaded(Index.read(wanted, layers, Loader::now), reader, new HotObjects(version.hot()));
+                    index = Index.read(wanted, layers, Loader::now);
                 } catch (Damage damage) {
                     damaged(damage);
                     return;
                 }
-                reader.prefetch(version.hot());
+                // Only what the root uses must be in the bucket. The cleaner's last object may never have landed.
+                List<ObjectId> hot =
+                        version.hot().stream().filter(index.objects()::contains).toList();
+                loaded = new Loaded(index, reader, new HotObjects(hot));
+                reader.prefetch(hot);
                 listener.loaded(loaded);
                 finish();
             });

@@ -202,6 +202,26 @@ class FaultsTest extends WithMachine {
     }
 
     @Test
+    void aVolumeWhoseBoxDiedBeforeTheCleanersObjectLandedIsWhole() throws IOException {
+        TestVolume volume = machine.open("shop").mount();
+        for (int i = 0; i < 4; i++) {
+            volume.run("head -c 200000 /dev/urandom >>big");
+            volume.gate();
+        }
+        bucket.hold(request -> request.startsWith("PUT ") && !HEAD_PUT.test(request));
+        String sum = volume.run("touch .; " + SUM);
+        volume.unmount();
+        Machine.await("the cleaner has sent its object", () -> bucket.held() > 0);
+        volume.mount().run("touch .");
+        volume.gate();
+
+        TestVolume heir = newMachine(new MemoryBucket(bucket.objects())).open("shop");
+
+        assertThat(heir.mount().run(SUM)).isEqualTo(sum);
+        heir.close();
+    }
+
+    @Test
     void aStandbyFetchesWhatTheLastRunReadFirst() throws IOException {
         fill("shop");
         Machine heir = newMachine(bucket);

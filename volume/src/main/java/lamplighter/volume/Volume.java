@@ -122,6 +122,7 @@ public final class Volume implements Version {
 
     /**
      * As {@link #add}, for an object that no root uses until it has landed. So no save carries it or waits for it. This is for cleaning.
+     * Heads and snapshots name it meanwhile, and it may never land. So a reader fetches only what the root uses.
      *
      * @param landed run once the bucket has it, unless it has been deleted or the volume has ended by then
      */
