@@ -53,6 +53,8 @@ final class Saver implements Contents, ObjectSink {
     }
 
     void start(Consumer<Ending> ended) {
+        // An early run has made packs, and emptied others.
+        tree.flush(this);
         Set<ObjectId> used = index.objects();
         Set<ObjectId> named = volume.objects();
         for (ObjectId object : used) {
@@ -70,7 +72,6 @@ final class Saver implements Contents, ObjectSink {
             }
         }
         volume.attach(this, ended);
-        tree.flush(this);
         planUpkeep();
     }
 

@@ -197,6 +197,20 @@ class GatesTest extends WithMachine {
     }
 
     @Test
+    void anEarlyRunMayEmptyWholeObjects() {
+        TestVolume owner = machine.open("shop").mount();
+        owner.run("head -c 2000000 /dev/urandom >old");
+        owner.close();
+        TestVolume early = machine.load("shop", 1).mount();
+        String sum = early.run(": >old; head -c 2000000 /dev/urandom >new; sha1sum *");
+
+        early.open().close();
+
+        machine.loseCache();
+        assertThat(machine.open("shop").mount().run("sha1sum *")).isEqualTo(sum);
+    }
+
+    @Test
     void aVolumeIsLoadedAndMountedWhileItIsBeingOpened() {
         TestVolume owner = machine.open("shop").mount();
         owner.run("echo old >a");
