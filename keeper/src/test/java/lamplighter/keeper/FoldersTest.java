@@ -165,10 +165,25 @@ class FoldersTest extends WithMachine {
                 server = socket.socket(socket.AF_UNIX); server.bind('socket'); server.listen()
                 socket.socket(socket.AF_UNIX).connect('socket')
                 file = os.open('sparse', os.O_CREAT | os.O_RDWR); os.pwrite(file, b'x' * 1000, 1 << 40); os.ftruncate(file, 1 << 41)
-                print(os.lseek(file, 0, os.SEEK_DATA) >> 40, os.lseek(file, 1 << 40, os.SEEK_HOLE) % 4096, os.fstat(file).st_blocks)
+                print(os.lseek(file, 0, os.SEEK_HOLE) >> 41, os.pread(file, 4096, (1 << 40) - 1).count(b'x'), os.fstat(file).st_blocks)
                 os.mkdir('many'); [os.mknod(f'many/{n}') for n in range(5000)]
                 print(sum(os.unlink(entry) is None for entry in os.scandir('many')), os.listdir('many'))"
                 """)).isEqualTo("ran\npiped\n1 1000 2\n5000 []");
+    }
+
+    /** The copier is started first, since any close of the file, as at an exec, has its pages written back. */
+    @Test
+    void aCopyOfASparseFileHasWhatWasStoredThroughAMapping() {
+        assertThat(machine.open("shop").mount().run("""
+                python3 -c "
+                import mmap, os, subprocess
+                for copy in 'cp db copy; cat copy', 'tar -Sc db | tar -xO':
+                    copier = subprocess.Popen(f'read go; ({copy}) | grep -ac record', shell=True, stdin=subprocess.PIPE)
+                    file = os.open('db', os.O_CREAT | os.O_TRUNC | os.O_RDWR); os.ftruncate(file, 1 << 20)
+                    with mmap.mmap(file, 0) as memory:
+                        memory[500000:500006] = b'record'
+                        copier.communicate()"
+                """)).isEqualTo("1\n1");
     }
 
     /** Made by the machine's root, as an unpacked image is. */

@@ -72,7 +72,10 @@ final class Replies {
     }
 
     private void attr(ByteBuffer out, Inode inode) {
-        out.putLong(inode.number()).putLong(inode.size()).putLong(Math.ceilDiv(inode.allocated(), 512));
+        // Given no blocks, tar takes a file for one hole without reading it, and misses what a mapping has stored
+        // there.
+        long blocks = Math.max(Math.ceilDiv(inode.allocated(), 512), Math.min(inode.size(), 1));
+        out.putLong(inode.number()).putLong(inode.size()).putLong(blocks);
         long[] times = {inode.accessed(), inode.modified(), inode.changed()};
         for (long time : times) {
             out.putLong(Math.floorDiv(time, NANOS));

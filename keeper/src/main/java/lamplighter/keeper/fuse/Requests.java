@@ -47,7 +47,6 @@ final class Requests {
     private static final int FALLOCATE = 43;
     private static final int READDIRPLUS = 44;
     private static final int RENAME2 = 45;
-    private static final int LSEEK = 46;
     private static final int TMPFILE = 51;
 
     private static final int SET_MODE = 1;
@@ -62,7 +61,6 @@ final class Requests {
     private static final int KEEP_SIZE = 1;
     private static final int PUNCH_HOLE = 2;
     private static final int ZERO_RANGE = 0x10;
-    private static final int SEEK_HOLE = 4;
 
     /** Times are nanoseconds in 64 bits, which reach from 1678 to 2262. Others are clamped, as a disk's are. */
     private static final long MOST_SECONDS = Long.MAX_VALUE / Replies.NANOS - 1;
@@ -137,8 +135,6 @@ final class Requests {
                 out.putInt(size).putInt(0);
             }
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
-            case LSEEK ->
-                out.putLong(tree.data().seek(file(in), in.getLong(BODY + 8), in.getInt(BODY + 16) == SEEK_HOLE));
             case FSYNC, FSYNCDIR -> tree.progress().sync(inode(in));
             case STATFS -> replies.statistics(out);
             case READDIR, READDIRPLUS -> {
@@ -146,6 +142,7 @@ final class Requests {
                 replies.listing(out, folder(in), in.getLong(BODY + 8), operation(in) == READDIRPLUS);
             }
             // The kernel asks once, and then does without: open, close, create, extended attributes, poll and ioctl.
+            // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);
         }
     }

@@ -5,7 +5,6 @@ public enum Errno {
     EPERM(1),
     ENOENT(2),
     EIO(5),
-    ENXIO(6),
     EEXIST(17),
     ENOTDIR(20),
     EISDIR(21),

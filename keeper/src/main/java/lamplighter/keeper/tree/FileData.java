@@ -2,7 +2,6 @@ package lamplighter.keeper.tree;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static lamplighter.keeper.tree.Errno.EINVAL;
-import static lamplighter.keeper.tree.Errno.ENXIO;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -97,14 +96,6 @@ public final class FileData {
         tree.requireRoom(0, 1);
         erase(file, offset, end);
         modified(file);
-    }
-
-    /** {@code SEEK_HOLE} or {@code SEEK_DATA}. */
-    public long seek(RegularFile file, long offset, boolean hole) throws Refusal {
-        Refusal.when(offset < 0 || offset >= file.size, ENXIO);
-        long found = Math.min(file.extents.seek(offset, hole), file.size);
-        Refusal.when(!hole && found == file.size, ENXIO);
-        return found;
     }
 
     private void erase(RegularFile file, long from, long to) {
