@@ -83,3 +83,32 @@ runs until a timeout whatever its count, and two workers of `chmod` can wait for
 
 By hand: twelve seeds of the random calls matched a local disk. `git gc` and `git fsck` passed, and so did fio's checks with `pwrite`, `mmap` and direct
 asynchronous I/O. PostgreSQL under pgbench lost its volume and its cache three times, and each time recovered every confirmed transaction, with no bad checksum.
+
+## An independent test
+
+A tester read the code, and drove real keepers and the store through a relay that delayed, refused and lost requests. Three finds were fixed, each with a test.
+
+- **A box that died while cleaning left a sound volume that no heir could use.** The cleaner's object is named, and was called hot, before it has landed. Each heir
+  fetched it ahead, missed it, and ended with `state-lost` before it had saved a head without it. A standby did the same when the owner collected a deleted file's hot
+  objects under an unchanged root. Leaving the cleaner's object out of the hot list would have cured only the first. Now only what the root uses is fetched.
+  Whatever copies a head or a snapshot must keep that rule too.
+- **An early run that emptied a pack ended its volume at the opening.** The pack was dropped twice: as unused, and then by the run. The run's changes are now handed over first.
+- **`cp` silently copied zeros** for what a running program had stored in a sparse file through `mmap`. The kernel passes `SEEK_DATA` on without writing such pages back, so the
+  keeper called them holes. It no longer answers that call, and shows a block for every file that is not empty, for `tar -S`. The price is that `cp` fills a sparse file's holes.
+  Two other ways lost on paper. If holes that were ever read counted as data, read-ahead would lead `cp` through all of them. Having the kernel write back first needs
+  a second thread on the device, and drops the file's cache at each seek.
+
+These were not fixed:
+
+- **A read can overtake an overwrite that has yet to return.** The kernel copies a write into a cached page, unlocks it, and only then asks the keeper. With the keeper paused, a second thread
+  read the new byte and found the counters clean, and an heir had the old byte. Appends, renames and readers that take a lock, as SQLite's do, are safe. Direct I/O for files that are open for
+  writing would close it, for a round trip at every open and at each of their reads. A gate that also waits for the connection's pending requests would only narrow it.
+- **A write that got `ENOSPC` can still change a mapped page,** for the same reason. If the page is dirty, those bytes are saved with it.
+- **Small updates in place use up the index's memory, and cleaning does not join their extents.** On a volume of 16 MiB and 1,000 files, 27,693 random updates of 8 bytes in a file of 4 MiB
+  led to `ENOSPC` for every write, with 75% free. At 1 GiB and 100,000 files that would take about two million. Nothing is lost. The cleaner should rewrite the most
+  fragmented range, and writes should wait for it.
+
+**What held.** In 44,000 random calls, mostly near the quota, through 37 kills, pauses, takeovers and abandoned volumes, with outages, lost replies and a vanishing cache, each heir showed the tree after
+exactly one call, and never an earlier one than was confirmed. Without the gate, that check fails. Six volumes on a cache of 3 MiB read only their own bytes while they mixed `write` and `mmap`
+and were mounted again and again. Twenty-two unusual calls each moved the counters and reached an heir. SQLite lost nothing at its quota in either journal mode. A head or
+an object that was missing, flipped, short or empty was never read as data. Snapshots were not tested, since the keeper takes no order for them.

@@ -38,7 +38,7 @@ one step gave 129,000. Without each safeguard, whose flag begins with `WITHOUT_`
 | `A_CONDITIONAL_OPENING`, `A_CONDITIONAL_SAVE` | A late put replaces a confirmed save. |
 | `REFUSING_A_HIGHER_GENERATION` | A paused opener takes the volume back. |
 | `THE_OPENERS_TOKEN`, `COMPARING_THE_HEADS_BODY` | Somebody takes another's put for their own. |
-| `CARRYING_UNSENT_OBJECTS`, `UPabout 20 for the two smaller cold volumes and of 60 to 195 for the restING_WHAT_WAS_CARRIED` | The head names an object that is nowhere. |
+| `CARRYING_UNSENT_OBJECTS`, `UPLOADING_WHAT_WAS_CARRIED` | The head names an object that is nowhere. |
 | `A_SAVE_BEFORE_DELETING` | The save that drops an object is refused, and the object is gone. |
 | `SPARING_A_SNAPSHOTS_OBJECTS`, `READING_THE_SNAPSHOTS` | The owner, or a collector, empties a snapshot. |
 | `SPARING_NEWER_OBJECTS` | A collector deletes an upload that the next head will name. |
@@ -84,6 +84,7 @@ instructions for AES, SHA-256 and MD5. These ran side by side, at a load of 25 t
 - Closing a volume dropped its queued deletes, and the collector runs up to a minute after an opening. So an app that is never awake that long would have left garbage
   at each sleep. `closeAndTidy` collects if anything is owed.
 - Unsent objects were bounded by bytes alone, so tiny ones could pile up by the thousand. They are bounded by number too.
+- A head may name the cleaner's object though it never lands, and heirs called that a loss. [An independent test](volume-file-system.md#an-independent-test) found it.
 
 ## What remains
 

@@ -50,6 +50,9 @@
  *
  * There are no devices, extended attributes, ioctls or effective set-user-id bits, and reading moves no access time. {@code sync} and
  * {@code syncfs} never reach a FUSE server, so they do not move {@code synced}. The kernel may split one {@code write} at a page's end, and
- * a head can fall between the parts, as a SIGKILL can.
+ * a head can fall between the parts, as a SIGKILL can. {@code SEEK_HOLE} finds no hole, so {@code cp} fills a sparse file's holes.
+ *
+ * <p>The kernel copies a write into its cache before it asks the keeper. So a reader that takes no lock can see an overwrite that has yet
+ * to return, and that the counters have yet to show. And a mapped page can keep part of a write that was refused.
  */
 package lamplighter.keeper;
