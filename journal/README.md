@@ -51,6 +51,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Checks reviewed for 0.6.1](checks-reviewed-0.6.1.md)
 - [The manual against the promises of 0.6.0](manual-checked-0.6.1.md)
 - [Undoing 0.6.1's damage to a mass failover](lost-site.md)
+- [An outside record of 0.7.0, and an independent test of its failover](outside-record-0.7.0.md)
 - [What the fixes of 0.6.1 cost](costs-0.6.1.md), and [leads that nobody has followed](leads-0.6.1.md)
 - [A history of events](events.md)
 

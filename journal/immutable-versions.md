@@ -67,7 +67,7 @@ These lost on paper.
 `DefinitionModelTest` takes twelve steps (commands, pushes and starts) in every order against a model of the manual: all 144 pairs in each build, and all 1,728 triples with `MODEL_DEPTH=3`. It also runs long random orders whose commands are killed and repeated.
 In the simulator every lookup finds a new build, and `DefinitionsHold` holds each run to its version's stored digest.
 
-Of 2,500 fresh seeds, one found the creation's bug above, and 7301093 failed `OneServer` on a slot that a sealed box had disowned, with no definition involved. With a stream of changes to definitions in every seed, four times as dense as usual, one of 1,500 failed `Recovers`, and is open.
+Of 2,500 fresh seeds, one found the creation's bug above, and 7301093 failed `OneServer` through [that checker's error](outside-record-0.7.0.md#what-was-mended). With a stream of changes to definitions in every seed, four times as dense as usual, one of 1,500 failed `Recovers`, and is open.
 A scheduled app had been set to a version that never listens, and its schedule started that as a job. A sound version that was set next waited for the job's time limit, and visitors were refused meanwhile.
 
 Seed 51102920 was the checker's error. It follows no write during a recovery, and so missed a first digest that a box stored just after the halt.
