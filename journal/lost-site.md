@@ -48,6 +48,9 @@ about 1,700 more requests at the worst moment. A standby could state its intent 
 **A box that has read a catalog of up to eight pages keeps a hash of each app and slot** (`CatalogIndex`), 320 kB for 40,000 apps. Fences are versions of the catalog, so the index stands for an app until that is fenced above the index's version.
 Only live rows count: a deletion's fence has the version of a row that is still there. Larger catalogs, and boxes that have woken no such app, rely on the standby's read. Their lost site was not drilled.
 
+**Both first failed an incident of the tier `wide`.** Among 3,000 boxes in a brown-out, a standby took a turn in the claims' lane only to find the bucket strained, and a slot missed the 60 s. It now takes none.
+In a move of 600 boxes, commits queued behind the index's pages, and a request took 13.9 s. It takes 1.8 s with those pages in the claims' lane or in housekeeping's. They are in the latter, since nobody waits for them.
+
 **Handshakes get a third of the thread** (`Handshakes`), by the time that the last one took it.
 
 | option | why not |

@@ -69,10 +69,10 @@ final class SlotCatalog {
         return answer;
     }
 
-    /** As {@link #read}, in the first turn that no claim wants. On a strained bucket it waits to be hurried. */
+    /** As {@link #read}, in the first turn that no claim wants. On a strained bucket it takes no turn, and waits to be hurried. */
     CompletableFuture<Optional<Catalog>> readAhead(int slot) {
         var answer = waiting.computeIfAbsent(slot, _ -> new CompletableFuture<>());
-        if (!awaitsTurn) {
+        if (!awaitsTurn && !isStrained()) {
             awaitsTurn = true;
             budget.enqueue(Priority.CLAIM, context.now().plus(BEHIND_CLAIMS), 0, job -> {
                 job.end();
@@ -105,8 +105,8 @@ final class SlotCatalog {
         }
         long apps = read.head().apps();
         appsIndexed = apps;
-        // Nobody waits for it, so its pages only borrow. A start reports any damage.
-        var _ = new CatalogReader(budget.as(Priority.COMMIT))
+        // Nobody waits for it, so its pages only borrow, and not in the commits' line. A start reports any damage.
+        var _ = new CatalogReader(budget.as(Priority.HOUSEKEEPING))
                 .pages(read, List.of(Range.SLOTS))
                 .thenCompose(whole -> CatalogIndex.of(context, whole, slots))
                 .thenAccept(made -> index = apps == appsIndexed ? made : index);

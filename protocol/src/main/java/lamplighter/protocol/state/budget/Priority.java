@@ -7,6 +7,6 @@ public enum Priority {
     /** Handovers, which make work for claims. */
     RELEASE,
     COMMIT,
-    /** All that an operator's command does. */
+    /** All that an operator's command does, and a box's reads that nobody waits for. */
     HOUSEKEEPING
 }
