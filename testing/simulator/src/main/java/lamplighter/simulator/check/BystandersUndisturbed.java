@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.Holding;
 import lamplighter.protocol.agent.slots.Tenure;
@@ -81,7 +82,12 @@ final class BystandersUndisturbed extends Checker {
 
     @Override
     public void rosterWritten(Roster before, Roster after) {
-        noteUnwritable(after);
+        if (tellsOfTrouble(after)) {
+            IntStream.range(0, after.slots())
+                    .mapToObj(history::binding)
+                    .filter(Objects::nonNull)
+                    .forEach(this::noteIfUnwritable);
+        }
         for (Roster.Move move : after.movesSince(before)) {
             Binding binding = history.binding(move.slot());
             if (binding != null && binding.owner() != null) {
@@ -90,21 +96,18 @@ final class BystandersUndisturbed extends Checker {
         }
     }
 
+    private static boolean tellsOfTrouble(Roster roster) {
+        return roster.members().stream()
+                .anyMatch(member -> member.isStuck() || member.saidOfKeys().fails() != null);
+    }
+
     /** The box's own word is not enough: its path to the bucket must truly be faulty. */
-    private void noteUnwritable(Roster roster) {
-        if (roster.members().stream()
-                .noneMatch(member -> member.isStuck() || member.saidOfKeys().fails() != null)) {
-            return;
-        }
-        for (int slot = 0; slot < roster.slots(); slot++) {
-            Binding binding = history.binding(slot);
-            IncarnationHistory life = history.owner(slot);
-            if (binding != null
-                    && life != null
-                    && saysUnwritable(life.lastBeat(), slot)
-                    && life.agent().machine().uplink().openSince() > now()) {
-                unwritable.add(new Held(slot, binding.generation()));
-            }
+    private void noteIfUnwritable(Binding binding) {
+        IncarnationHistory life = history.ownerIn(binding);
+        if (life != null
+                && saysUnwritable(life.lastBeat(), binding.slot())
+                && life.agent().machine().uplink().openSince() > now()) {
+            unwritable.add(new Held(binding.slot(), binding.generation()));
         }
     }
 
@@ -126,9 +129,9 @@ final class BystandersUndisturbed extends Checker {
 
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
-        if (after.generation() != before.generation()) {
-            noteUnwritable(
-                    history.roster()); // A stuck box's claim may land after the roster has said that it is stuck.
+        // A stuck box's claim may land after the roster has said that it is stuck.
+        if (after.generation() != before.generation() && tellsOfTrouble(history.roster())) {
+            noteIfUnwritable(after);
         }
         Owner owner = after.owner();
         if (owner != null
