@@ -86,7 +86,7 @@ asynchronous I/O. PostgreSQL under pgbench lost its volume and its cache three t
 
 ## An independent test
 
-A tester read the code, and drove real keepers and the store through a relay that delayed, refused and lost requests. Three finds were fixed, each with a test.
+A tester read the code, and drove real keepers and the store through a relay that delayed, refused and lost requests. Four finds were fixed, each with a test.
 
 - **A box that died while cleaning left a sound volume that no heir could use.** The cleaner's object is named, and was called hot, before it has landed. Each heir
   fetched it ahead, missed it, and ended with `state-lost` before it had saved a head without it. A standby did the same when the owner collected a deleted file's hot
@@ -97,13 +97,16 @@ A tester read the code, and drove real keepers and the store through a relay tha
   keeper called them holes. It no longer answers that call, and shows a block for every file that is not empty, for `tar -S`. The price is that `cp` fills a sparse file's holes.
   Two other ways lost on paper. If holes that were ever read counted as data, read-ahead would lead `cp` through all of them. Having the kernel write back first needs
   a second thread on the device, and drops the file's cache at each seek.
+- **After `ENOSPC`, an app read bytes that the volume never had.** It had rewritten a file in place with a longer text. The kernel copies a write into its cache before it asks,
+  and Linux 7.3 left it there after the refusal. Such a write is now cut short at its first hole, as on a disk.
 
 These were not fixed:
 
 - **A read can overtake an overwrite that has yet to return.** The kernel copies a write into a cached page, unlocks it, and only then asks the keeper. With the keeper paused, a second thread
   read the new byte and found the counters clean, and an heir had the old byte. Appends, renames and readers that take a lock, as SQLite's do, are safe. Direct I/O for files that are open for
   writing would close it, for a round trip at every open and at each of their reads. A gate that also waits for the connection's pending requests would only narrow it.
-- **A write that got `ENOSPC` can still change a mapped page,** for the same reason. If the page is dirty, those bytes are saved with it.
+- **A refused write can still be read back** if it went into a hole within the file, or was refused for the index's memory. If a mapping has dirtied the page, those bytes are saved with it.
+  Direct I/O would close this too. Telling the kernel to drop the pages waits for locks that only the volume's own thread can free.
 - **Small updates in place use up the index's memory, and cleaning does not join their extents.** On a volume of 16 MiB and 1,000 files, 27,693 random updates of 8 bytes in a file of 4 MiB
   led to `ENOSPC` for every write, with 75% free. At 1 GiB and 100,000 files that would take about two million. Nothing is lost. The cleaner should rewrite the most
   fragmented range, and writes should wait for it.

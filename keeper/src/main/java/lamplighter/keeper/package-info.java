@@ -53,6 +53,6 @@
  * a head can fall between the parts, as a SIGKILL can. {@code SEEK_HOLE} finds no hole, so {@code cp} fills a sparse file's holes.
  *
  * <p>The kernel copies a write into its cache before it asks the keeper. So a reader that takes no lock can see an overwrite that has yet
- * to return, and that the counters have yet to show. And a mapped page can keep part of a write that was refused.
+ * to return, and that the counters have yet to show. And a write into a hole that was refused may be read back until the run ends.
  */
 package lamplighter.keeper;

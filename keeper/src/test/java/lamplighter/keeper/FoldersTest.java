@@ -144,6 +144,21 @@ class FoldersTest extends WithMachine {
     }
 
     @Test
+    void whatIsReadAfterAWriteThatDidNotFitIsWhatIsSaved() {
+        TestVolume volume = machine.open("shop");
+        volume.quota = new Quota(4096, 20);
+
+        String seen = volume.mount().run("""
+                printf old >a; head -c 4093 /dev/zero >fill; cat a >/dev/null
+                ! printf newer | dd of=a conv=notrunc 2>/dev/null
+                cat a
+                """);
+
+        volume.close();
+        assertThat(machine.open("shop").mount().run("cat a")).isEqualTo(seen).isEqualTo("new");
+    }
+
+    @Test
     void aQuotaBeyondWhatAnIndexCanHoldIsRefused() {
         TestVolume volume = machine.open("shop");
         volume.quota = new Quota(Long.MAX_VALUE, 100);

@@ -130,8 +130,7 @@ final class Requests {
             case RENAME2 -> rename(in, BODY + 16, in.getInt(BODY + 8));
             case WRITE -> {
                 int size = in.getInt(BODY + 16);
-                boolean isMapped = (in.getInt(BODY + 20) & WRITE_CACHE) != 0;
-                tree.data().write(file(in), in.getLong(BODY + 8), in.slice(BODY + 40, size), isMapped);
+                tree.data().write(file(in), in.getLong(BODY + 8), in.slice(BODY + 40, size), isMapped(in));
                 out.putInt(size).putInt(0);
             }
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
@@ -145,6 +144,23 @@ final class Requests {
             // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);
         }
+    }
+
+    /**
+     * Cuts a write that lacks space down to what it overwrites, as a disk would. The kernel has already copied it into its cache, and
+     * leaves it there after a refusal, so the app would read bytes that the volume never had.
+     */
+    void shorten(ByteBuffer in) throws Refusal {
+        if (operation(in) == WRITE && !isMapped(in)) {
+            int length = tree.data().untilHole(file(in), in.getLong(BODY + 8), in.getInt(BODY + 16));
+            if (length > 0) {
+                in.putInt(BODY + 16, length);
+            }
+        }
+    }
+
+    private static boolean isMapped(ByteBuffer write) {
+        return (write.getInt(BODY + 20) & WRITE_CACHE) != 0;
     }
 
     RegularFile file(ByteBuffer in) throws Refusal {

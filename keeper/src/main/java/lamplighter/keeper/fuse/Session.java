@@ -119,7 +119,9 @@ public final class Session implements Loop.Source {
             default -> {
                 if (!answer(in, false)) {
                     serveQueuedFirst();
-                    answer(in, true);
+                    if (!answer(in, false)) {
+                        answer(in, true);
+                    }
                 }
             }
         }
@@ -141,6 +143,9 @@ public final class Session implements Loop.Source {
         try (var reply = Buffer.borrow()) {
             ByteBuffer out = reply.bytes().position(HEADER);
             try {
+                if (isLastTry) {
+                    requests.shorten(in);
+                }
                 if (Requests.operation(in) != Requests.READ) {
                     requests.answer(in, out);
                 } else if (!read(in, out)) {

@@ -67,6 +67,11 @@ public final class FileData {
         modified(file);
     }
 
+    /** How much of the range comes before its first hole, and so can be written with no more of the quota. */
+    public int untilHole(RegularFile file, long offset, int length) {
+        return (int) Math.min(length, file.extents.seek(offset, true) - offset);
+    }
+
     void truncate(RegularFile file, long size) throws Refusal {
         Refusal.when(size < 0, EINVAL);
         if (size < file.size) {
