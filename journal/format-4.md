@@ -37,4 +37,9 @@ A first encoder wrote the marked fields itself. Jackson had then not made their 
 **An independent test** held sixteen old commands, an old box and an old edge across the raise, and upgraded containers and processes under load. No field was dropped, and no request failed but for one:
 an old `recover` that has read `cluster` bars every beat before it reads that again and refuses. Nothing that this release writes can stop it sooner.
 
+## The modules
+
+Before this, the life of apps and the operator's commands left `protocol` for `apps` and `operator`. Three classes had used the operator. `Mover` became an interface alone, and `RosterChoices` and `SpareCopy` moved
+down to the roster. Tests of `protocol` that make a cluster need the operator, so they now lie in its module, under their old packages.
+
 **Tests.** `FormatRaiseTest` interrupts the raise at each reply, and lets an old box join at each. `bench.upgrade` runs 0.6.1's own programs.
