@@ -10,12 +10,14 @@ The rules are those that 0.6.1 was held to. The app no longer works around Node'
 
 | commit | seed | settings | faults | requests | commits | result |
 |---|---|---|---|---|---|---|
-| ef00c1ca | 122765 | Default | 23, of any kind | 12,142 | 4,751 | Passed |
+| ef00c1ca | 122765 | Default | 27, of any kind | 12,142 | 4,751 | Passed |
 | ef00c1ca | 100551 | Witnesses, containers | 17, of any kind | 8,634 | 3,330 | Passed |
 | 0b51b545 | 111264 | Default, in a brown-out | 10 deaths | 11,101 | 4,263 | Passed: dropped in 18.1 s, served in 12.8 s |
 | 0b51b545 | 112991 | Containers | 16 planned stops | 7,288 | 3,159 | Passed, so no request failed |
 | efe9d447 | 123821 | Witnesses | 2 outages | 8,224 | 3,430 | Passed, with 247 reads served in them |
 | efe9d447 | 100030 | Witnesses, containers | 10 deaths | 8,091 | 2,840 | Passed: dropped in 20.6 s, served in 24.6 s |
+| d80179cc | 118286 | Default | 23, of any kind | 10,312 | 3,213 | Passed |
+| d80179cc | 115796 | Witnesses, containers | 22, of any kind | 9,784 | 3,030 | Passed |
 
 Times are the slowest, from the last beat. Volumes, a damaged bucket and large fleets are not in the record.
 
