@@ -32,6 +32,56 @@ Row 4 broke no promise and sealed no healthy box. It failed 1, 8 and 0 reads of 
 The ration was not timed by itself, and neither was a starved lone survivor. With row 4, one drill of `lone-survivor` served every probed hostname again 20 to 25 s after the fault.
 It was stopped before its report, so it has no percentiles and no verdict.
 
+## In turn with 0.6.0
+
+**The goal is missed: by medians, a lost site is dark 2.8 s longer than with 0.6.0.** The same drill alternated between b00c8daf and bc558406 on one VM, with fresh seeds.
+Later changes to the catalog's reads and to overdue claims were not timed. Steps are p50 / p99, and counts cover the 6th to the 14th second after the fault, rounded down each second.
+
+| | 0.6.0 | new | 0.6.0 | new | 0.6.0 | new |
+|---|---|---|---|---|---|---|
+| Seed | 190764603 | 526823584 | 98078587 | 597572334 | 772874354 | 206107738 |
+| Waited for the host | 61 | 35 | 103 | 31 | 23 | 18 |
+| **Dark p99** | 12.25 | **14.06** | 12.49 | **17.20** | 12.10 | **15.09** |
+| All rebound | 11.01 | 11.71 | 10.57 | 14.80 | 10.06 | 13.57 |
+| Fault to seal | 6.9 / 7.7 | 7.1 / 8.2 | 7.1 / 8.0 | 7.6 / 8.6 | 6.9 / 8.0 | 7.3 / 9.3 |
+| Seal to roster | 0.4 / 0.9 | 1.0 / 2.0 | 0.6 / 1.3 | 0.9 / 2.0 | 0.5 / 0.9 | 0.8 / 1.9 |
+| Roster to claim | 0.8 / 2.5 | 1.1 / 2.3 | 0.7 / 1.8 | 1.1 / 5.5 | 0.8 / 1.9 | 1.2 / 4.3 |
+| Claim to first answer | 2.5 / 4.7 | 3.3 / 5.0 | 2.6 / 4.3 | 4.1 / 7.8 | 2.2 / 3.7 | 3.9 / 6.9 |
+| Beats written | 2,120 | 3,240 | 2,080 | 3,050 | 2,120 | 3,050 |
+| Gets | 3,000 | 5,600 | 3,300 | 6,200 | 2,900 | 4,000 |
+| Writes that were not applied | 590 | 180 | 160 | 1,290 | 110 | 1,290 |
+| Core-seconds of the agents' protocol threads in 13 s, from a tenth of them | 99 | 147 | 106 | 136 | 99 | 148 |
+| Victims' failed reads | 755 | 891 | 501 | 321 | 1,052 | 886 |
+| Bystanders' failed reads; writes | 0; 0 | 0; 0 | 0; 0 | **42; 1** | 0; 0 | 0; 0 |
+
+No run broke a promise or sealed a healthy box. No second had as many as 100 throttled calls, so one pace for all heirs would gain nothing here.
+
+**The gap looks like CPU.** The protocol threads take about 45% more, on a machine that is already full, and every step slows, even the one from seal to roster.
+The simulator, which has no CPU, gives 8.61 s. K58's beats add about 1,000 requests, but gets add 1,100 to 2,900, so the guess that K58 is the whole rest was too simple.
+Which gets those are, and what each kind costs, was not traced. Nor is it known how much of the gap remains when boxes have their own cores.
+
+**The bystanders' reads are probably victims' reads.** In that run, the only failed reads seen from 12 s on were `503 no-owner`, and none was for a hostname that a survivor had served before the fault.
+The report stops counting a slot as a victim 5 s after its next claim, and that step took 7.8 s at p99. The rule was left as it is.
+
+Single deaths, one run each on such a VM, with no older release beside them:
+
+| | commit, seed | verdict | result |
+|---|---|---|---|
+| `bin/headline` | bc558406, 956225363 | Passed | Dark 7.12 / 7.97, at most 8.73. 308 of 260,000 requests failed, none a bystander's. [0.6.1](costs-0.6.1.md) had a p99 of 7.96 to 8.20. |
+| `bin/container-fleet smoke` | bc558406 | Passed | No bystander's request failed. |
+| `bin/container-fleet deaths-short` | f98bf949, 765641451 | Passed | 494 of 500,000 failed, none a bystander's. No healthy box was sealed, and nothing was killed for memory. |
+
+| containers, p50 / p99 | f98bf949 | [0.6.0, on a busier host](release-figures-0.6.0.md#the-container-fleet) |
+|---|---|---|
+| Claim until the app's program runs; the longest | 0.78 / 7.52; **24.3** | 0.48 / 7.64; 11.2 |
+| Dark, to the first commit; the longest | 10.84 / 19.69; **35.7** | 9.80 / 17.00; 20.8 |
+| Less the idle start; p99 by traffic | 8.49 / 15.56; **16.41** | 7.90 / 14.61; 10.88 |
+| Less sharing too; p99 by traffic | 8.12 / 12.67; 12.68 | 7.63 / 13.33; 10.51 |
+| Busiest box over the mean by memory: at first; at the end | 1.22; 1.33 | 1.16; 1.26 |
+
+So the published p99 fell, but nearly every other figure rose, the median by 0.5 s. One run of each cannot say why. The report also saw descriptors grow in 10 of 19 boxes, by up to 696, and threads in 7, by up to 90.
+Heirs gain apps, which may explain it. That was not checked.
+
 ## What went wrong on the way
 
 **The simulator said that change 1 was enough.** But 600 boxes on one machine are short of CPU as soon as a site falls, and a request costs a young agent about 6 ms.
