@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.linux.SendDeadline;
@@ -77,8 +79,8 @@ public final class RunCgroups implements Enclosures {
 
     /** It makes the cgroup at the first call. */
     @Override
-    public synchronized List<String> inBackground() {
-        Cgroup tools = box.child("tools");
+    public synchronized List<String> inBackground(Urgency urgency) {
+        Cgroup tools = box.child("tools-" + urgency.name().toLowerCase(Locale.ROOT));
         var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER_BACKGROUND, "sh"));
         try {
             if (Files.notExists(Path.of(tools.unified()))) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.image.FetchQueue;
 import lamplighter.runner.image.Image;
@@ -46,7 +47,7 @@ final class Containers implements RunKind {
         images = new Images(
                 Path.of(settings.imageFolder()),
                 settings.allowedFolders().stream().map(Path::of).toList(),
-                new Tool(enclosures.inBackground()),
+                new Tool(enclosures.inBackground(Urgency.WANTED)),
                 thread,
                 fetchers);
         var _ = workers("disk", 1).scheduleWithFixedDelay(this::tendImages, 0, DISK_LOOK_SECONDS, SECONDS);

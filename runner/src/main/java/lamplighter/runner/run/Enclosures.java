@@ -2,6 +2,7 @@ package lamplighter.runner.run;
 
 import java.io.IOException;
 import java.util.List;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,8 @@ public interface Enclosures {
     /** @param label begins its name: the app's id, or a word for one that is made before its app is known */
     Enclosure open(String label) throws IOException;
 
-    /** What to put before the command line of a tool that works for apps, so that it gives way to them. It is never frozen. */
-    default List<String> inBackground() {
+    /** What to put before the command line of a tool that works for apps, so that it gets the share that its urgency is due. It is never frozen. */
+    default List<String> inBackground(Urgency urgency) {
         return List.of();
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import lamplighter.protocol.agent.slots.Urgency;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param port reserved for this run on the whole machine; 0 for a preparation
  * @param environment the box's variables. A run inherits no others.
  * @param reach as it starts; null from an agent of 0.6.1
+ * @param urgency of its start or preparation; null from an agent of 0.6.1
  */
 public record Run(
         int id,
@@ -23,7 +25,8 @@ public record Run(
         int port,
         Map<String, String> environment,
         RunSpec spec,
-        @Nullable Reach reach) {
+        @Nullable Reach reach,
+        @Nullable Urgency urgency) {
     public Run {
         if (!appId.matches("[0-9a-f]{32}")) {
             throw new IllegalArgumentException("'" + appId + "' is not an app's id");
@@ -31,12 +34,21 @@ public record Run(
     }
 
     public Run(int id, String appId, String app, int port, Map<String, String> environment, RunSpec spec) {
-        this(id, appId, app, port, environment, spec, Reach.OPEN);
+        this(id, appId, app, port, environment, spec, Reach.OPEN, Urgency.WANTED);
     }
 
     /** Only a container can have any but {@link Reach#OPEN}. Another run ends before it starts. */
     public Run withReach(Reach next) {
-        return new Run(id, appId, app, port, environment, spec, next);
+        return new Run(id, appId, app, port, environment, spec, next, urgency);
+    }
+
+    public Run withUrgency(Urgency next) {
+        return new Run(id, appId, app, port, environment, spec, reach, next);
+    }
+
+    @Override
+    public Urgency urgency() {
+        return requireNonNullElse(urgency, Urgency.WANTED);
     }
 
     @Override
