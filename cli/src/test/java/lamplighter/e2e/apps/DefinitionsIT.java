@@ -72,8 +72,10 @@ class DefinitionsIT {
             assertThat(release(edge)).isEqualTo("four");
 
             cluster.ok("apps", "set", "shop", "env.RELEASE=five", "env.PROBE_CRASH=1");
+            // The box tries version 7 next, and may have fallen back by the time that the command reads the outcome.
             assertThat(cluster.run("apps", "deploy", "shop", "env.MORE=1").err())
-                    .contains("has yet to serve");
+                    .contains("version 8 of app shop did not become ready", "status 7")
+                    .containsAnyOf("version 7, which has yet to serve", "version 6 runs instead");
             assertThat(release(edge)).isEqualTo("four");
             assertThat(cluster.run("apps", "deploy", "shop").err()).contains("runs instead");
             cluster.ok("apps", "restart", "shop");
