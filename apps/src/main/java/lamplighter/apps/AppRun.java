@@ -15,6 +15,11 @@ public interface AppRun {
     /** Finds out whether it takes connections. A run that has listened before does so even while its queue is full. */
     void dial(Consumer<Boolean> listens);
 
+    /** What to add to the complaint that it accepted no connection. */
+    default String whereItListens() {
+        return "";
+    }
+
     /** False if it is known, without waiting, to have closed the socket that was last dialled. */
     default boolean stillListens() {
         return true;

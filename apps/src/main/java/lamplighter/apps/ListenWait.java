@@ -76,7 +76,7 @@ final class ListenWait {
     String complaint(Duration within) {
         return listens && check != null
                 ? "was not ready within " + within.toMillis() + " ms: it " + check.complaint()
-                : "accepted no connection within " + within.toMillis() + " ms";
+                : "accepted no connection within " + within.toMillis() + " ms" + run.whereItListens();
     }
 
     private void poll(LocalTick since) {

@@ -314,12 +314,14 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         if (run().wasKilled()) {
             end();
             return;
-        } else if (wait.listens()) {
+        }
+        String complaint = wait.complaint(within); // While its sockets are still there.
+        if (wait.listens()) {
             stop();
         } else {
             kill("it stopped listening and is being restarted");
         }
-        failure = wait.complaint(within);
+        failure = complaint;
     }
 
     @Override

@@ -47,6 +47,7 @@ import lamplighter.runner.sockets.HeldSockets;
 import lamplighter.runner.sockets.ReplyWriter;
 import lamplighter.runner.sockets.RunSockets;
 import lamplighter.runner.sockets.SocketTable;
+import lamplighter.runner.sockets.WrongPort;
 import lamplighter.transport.http.Upstream;
 import org.jspecify.annotations.Nullable;
 
@@ -308,7 +309,8 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
                 keys.variables(app.id(), definition),
                 new Limits(
                         definition.memoryBytes().orElse(0L), definition.cores().orElse(0.0), 0),
-                definition.stopTimeout().map(Duration::toMillis).orElse(null));
+                definition.stopTimeout().map(Duration::toMillis).orElse(null),
+                definition.port().orElse(null));
     }
 
     private Run newRun(AppRef app, RunSpec spec, int port, Map<String, String> variables) {
@@ -349,6 +351,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     @Override
     public void ifUnharmed(int run, Runnable then) {
         guard.ifUnharmed(run, then);
+    }
+
+    @Override
+    public String wrongPortOf(int run, String address) {
+        return WrongPort.advice(guard.membersOf(run), address);
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class HttpRun implements AppRun, RunListener {
     private final AppRun.Listener listener;
     private final ChunkedUploads uploads;
     private int id;
+    private String address = "";
     private @Nullable RunFate fate;
     private @Nullable Upstream upstream;
     private @Nullable UnreadBytes ofAll;
@@ -117,6 +118,7 @@ public final class HttpRun implements AppRun, RunListener {
 
     @Override
     public void started(int run, String address) {
+        this.address = address;
         Upstream.Check own = launcher.checkFor(id, address);
         upstream = Upstream.app(
                 Integer.toString(id), address, (client, verdict) -> check(own, client, verdict), new Upstream.Reuse() {
@@ -179,6 +181,11 @@ public final class HttpRun implements AppRun, RunListener {
                 listens.accept(false);
             }
         });
+    }
+
+    @Override
+    public String whereItListens() {
+        return address.contains("@") && !gone ? launcher.wrongPortOf(id, address) : "";
     }
 
     /** Requests that wait for a connection to a run may outlast it. */

@@ -83,6 +83,11 @@ public interface Launcher {
     /** As {@link ReplyWriter#find}, for a run that has processes. */
     default void findWriter(ReplyWriter writer, int run, String address, InetSocketAddress client) {}
 
+    /** As {@link AppRun#whereItListens}, for a run with a network of its own. */
+    default String wrongPortOf(int run, String address) {
+        return "";
+    }
+
     /** Null for a run that has no processes. */
     default @Nullable HeldSockets webSocketsOf(int run) {
         return null;

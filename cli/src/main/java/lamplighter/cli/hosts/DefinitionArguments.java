@@ -25,6 +25,7 @@ final class DefinitionArguments {
               secret.NAME=@FILE                A variable that only boxes can read; @- is standard input.
               memory=256MiB  cpu=0.5           Its limits, and what placement counts on at first.
               idle-timeout=D  always-on=on     When it sleeps; that it runs with no request.
+              port=N                           The port on which its container listens.
               stop-timeout=D                   How long it may take to exit when asked.
               schedule=CRON                    When it is woken, in UTC.
               ready-path=/PATH                 It gets no visitor until this answers 2xx.

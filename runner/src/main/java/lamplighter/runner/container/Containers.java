@@ -163,7 +163,7 @@ final class Containers implements RunKind {
         Run run = live.run();
         DiskWork.Work<String> load = () -> {
             sandbox.load(run.app(), image.root(), spec.limits(), config.of(run, spec, image));
-            return "127.0.0.1:" + RuntimeConfig.portOf(image) + "@" + sandbox.network();
+            return "127.0.0.1:" + RuntimeConfig.portOf(run, image) + "@" + sandbox.network();
         };
         live.afterDisk(load, address -> {
             // Or a quick app could ask for its state before the state API listens in its namespace.

@@ -41,9 +41,9 @@ final class RuntimeConfig {
         }
     }
 
-    /** The image's own, so that a program which knows nothing of {@code $PORT} works too. */
-    static int portOf(Image image) {
-        return image.port().orElse(USUAL_PORT);
+    /** The image's own by default, so that a program which knows nothing of {@code $PORT} works too. */
+    static int portOf(Run run, Image image) {
+        return Objects.requireNonNullElse(run.spec().port(), image.port().orElse(USUAL_PORT));
     }
 
     byte[] of(Run run, ContainerSpec spec, Image image) throws IOException {
@@ -73,7 +73,7 @@ final class RuntimeConfig {
             variables.put(parts[0], parts.length == 2 ? parts[1] : "");
         }
         variables.putAll(run.allVariables());
-        variables.put("PORT", Integer.toString(portOf(image)));
+        variables.put("PORT", Integer.toString(portOf(run, image)));
         return variables;
     }
 }

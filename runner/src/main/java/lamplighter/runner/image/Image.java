@@ -15,7 +15,7 @@ import lamplighter.runner.tools.IdRange;
  * An unpacked image, and the only things that its author may choose about a container.
  *
  * @param environment as {@code NAME=VALUE}. Of two with one name, the later counts.
- * @param port the TCP port that it exposes, if that is just one
+ * @param port the one for visitors, if its {@link ExposedPorts} tell
  * @param stopSignal SIGTERM, unless it names another signal
  */
 public record Image(
@@ -77,19 +77,11 @@ public record Image(
                                 .map(JsonNode::asLong)
                                 .map(group -> group < IdRange.SIZE ? group : NOBODY)
                                 .toList()),
-                onlyPort(notes.path("org.opencontainers.image.exposedPorts").asText()),
+                ExposedPorts.forVisitors(List.of(notes.path("org.opencontainers.image.exposedPorts")
+                        .asText()
+                        .split(","))),
                 StopSignal.parse(notes.path("org.opencontainers.image.stopSignal")
                                 .asText())
                         .orElse(StopSignal.TERM));
-    }
-
-    private static OptionalInt onlyPort(String exposed) {
-        int[] ports = Stream.of(exposed.split(","))
-                .filter(port -> port.matches("[1-9][0-9]{0,4}(/tcp)?"))
-                .mapToInt(port -> Integer.parseInt(port.replace("/tcp", "")))
-                .filter(port -> port < 1 << 16)
-                .distinct()
-                .toArray();
-        return ports.length == 1 ? OptionalInt.of(ports[0]) : OptionalInt.empty();
     }
 }

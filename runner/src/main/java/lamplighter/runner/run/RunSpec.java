@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest in hexadecimal: the build of its image that this version has
  * @param variables with its secrets in the clear
  * @param stopTimeoutMillis in place of the box's. A guard of format 3 ignores it.
+ * @param port a container's, in place of its image's
  */
 public record RunSpec(
         long version,
@@ -18,8 +19,9 @@ public record RunSpec(
         List<String> command,
         Map<String, String> variables,
         Limits limits,
-        @Nullable Long stopTimeoutMillis) {
-    public static final RunSpec NONE = new RunSpec(0, null, null, List.of(), Map.of(), Limits.NONE, null);
+        @Nullable Long stopTimeoutMillis,
+        @Nullable Integer port) {
+    public static final RunSpec NONE = new RunSpec(0, null, null, List.of(), Map.of(), Limits.NONE, null, null);
 
     @Override
     public String toString() {

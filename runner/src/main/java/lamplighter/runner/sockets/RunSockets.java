@@ -112,7 +112,7 @@ public final class RunSockets {
         return members instanceof Members.OfCgroup && !end.listens() && end.cgroup() != 0;
     }
 
-    private boolean isOwn(SocketTable.Entry socket) {
+    boolean isOwn(SocketTable.Entry socket) {
         long mark = members instanceof Members.OfCgroup ? socket.cgroup() : socket.inode();
         if (!known.contains(mark)) {
             known = switch (members) {

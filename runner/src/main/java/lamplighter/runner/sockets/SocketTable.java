@@ -163,6 +163,13 @@ public final class SocketTable implements AutoCloseable {
         return all(1 << TCP_LISTEN, server);
     }
 
+    /** On any address. */
+    List<Connection> allListeners() {
+        List<Connection> found = new ArrayList<>();
+        var _ = listConnections(0, 1 << TCP_LISTEN, found);
+        return found;
+    }
+
     /** The server's ends of its connections. The kernel looks at every connection of the machine for this. */
     List<Entry> connections(InetSocketAddress server) {
         return all(CONNECTED_STATES, server);

@@ -36,7 +36,14 @@ class DefinedRunTest {
             guard.start(
                     1,
                     new RunSpec(
-                            1, null, null, List.of("/bin/false"), Map.of("COLOUR", "deep\nblue"), Limits.NONE, null));
+                            1,
+                            null,
+                            null,
+                            List.of("/bin/false"),
+                            Map.of("COLOUR", "deep\nblue"),
+                            Limits.NONE,
+                            null,
+                            null));
 
             eventually("its end", () -> guard.gone.containsKey(1));
             assertThat(guard.lines("seen")).containsExactly("deep", "blue", "1000");
@@ -59,7 +66,7 @@ class DefinedRunTest {
     void anAppWithAnImageDoesNotRunAsTheBoxsCommand() throws Exception {
         try (var guard = GuardFixture.ofCommand(dir, "echo ran >seen")) {
             guard.lease(LONG);
-            guard.start(1, new RunSpec(1, "example.org/shop", null, List.of(), Map.of(), Limits.NONE, null));
+            guard.start(1, new RunSpec(1, "example.org/shop", null, List.of(), Map.of(), Limits.NONE, null, null));
 
             assertThat(guard.gone.get(1)).contains("no --app-runtime");
             assertThat(guard.lines("seen")).isEmpty();
@@ -84,7 +91,7 @@ class DefinedRunTest {
         try (var guard = new GuardFixture(dir, Driver.Settings::new, "env >seen; exit 1", LONG, true)) {
             guard.lease(LONG);
             var variables = Map.of("BASH_ENV", "x", "COLOUR", "deep blue", "ANY", "y", "LAMPLIGHTER_CGROUP", "/");
-            guard.start(1, new RunSpec(1, null, null, List.of(), variables, Limits.NONE, null));
+            guard.start(1, new RunSpec(1, null, null, List.of(), variables, Limits.NONE, null, null));
 
             eventually("its end", () -> guard.gone.containsKey(1));
             assertThat(guard.lines("seen"))
@@ -114,7 +121,7 @@ class DefinedRunTest {
     void aCommandThatOutgrowsItsMemoryIsEndedThoughOnlyAChildWasKilled() throws Exception {
         try (var guard = GuardFixture.ofCommand(dir, "(" + HOLD_20_MB + "); sleep 600")) {
             guard.lease(LONG);
-            guard.start(1, new RunSpec(1, null, null, List.of(), Map.of(), new Limits(16 << 20, 0, 0), null));
+            guard.start(1, new RunSpec(1, null, null, List.of(), Map.of(), new Limits(16 << 20, 0, 0), null, null));
 
             eventually("its end", () -> guard.gone.containsKey(1));
             assertThat(guard.gone.get(1)).startsWith("ran out of memory");

@@ -308,7 +308,7 @@ class TerminationTest {
 
     private void stop(Table table) throws Exception {
         int first = runs.size();
-        var spec = new RunSpec(1, null, null, List.of(), Map.of(), Limits.NONE, table.timeout.toMillis());
+        var spec = new RunSpec(1, null, null, List.of(), Map.of(), Limits.NONE, table.timeout.toMillis(), null);
         for (String line : table.text.lines().toList()) {
             int run = runs.size();
             assertThat(runs.put(line, run)).as(line).isNull();

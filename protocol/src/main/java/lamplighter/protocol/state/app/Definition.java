@@ -103,6 +103,10 @@ public record Definition(
         return key("command");
     }
 
+    public Optional<Integer> port() {
+        return key("port").map(Integer::parseInt);
+    }
+
     public SortedMap<String, String> variables() {
         return under(DefinitionKeys.VARIABLE);
     }

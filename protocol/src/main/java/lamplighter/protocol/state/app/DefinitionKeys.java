@@ -69,7 +69,7 @@ public final class DefinitionKeys {
 
     /** Whether a box of format 3 would ignore it. */
     public static boolean needsFormat4(String key) {
-        return List.of("stop-timeout", "job-timeout", "job-tries").contains(key);
+        return List.of("port", "stop-timeout", "job-timeout", "job-tries").contains(key);
     }
 
     /** With one stand-in for every secret that is set. */
@@ -129,6 +129,7 @@ public final class DefinitionKeys {
             case "command" ->
                 words ->
                         require(!Words.of(words).stream().findFirst().orElse("").isEmpty(), "it names no program");
+            case "port" -> port -> expect(isPort(port), port, "a port from 1 to 65535");
             case "memory" -> DefinitionKeys::checkMemory;
             case "cpu" -> DefinitionKeys::checkCores;
             case "idle-timeout", "job-timeout" ->
@@ -143,7 +144,7 @@ public final class DefinitionKeys {
             case "prefer" -> DefinitionKeys::checkName;
             default ->
                 throw new IllegalArgumentException(
-                        "there is no such key. Use image, command, env.NAME, secret.NAME,"
+                        "there is no such key. Use image, command, port, env.NAME, secret.NAME,"
                                 + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, job-timeout, job-tries, ready-path, pools, require.LABEL, prefer or keep-alive");
         };
         if (!prefix.equals(VARIABLE) && !prefix.equals(SECRET) && !key.equals("command")) {
@@ -174,6 +175,10 @@ public final class DefinitionKeys {
                 (isFolder ? IMAGE_IN_FOLDER : IMAGE_IN_REGISTRY).matcher(image).matches(),
                 image,
                 "an image: REGISTRY/NAME[:TAG][@sha256:DIGEST] with the name in lower case, oci:/DIR[:TAG] or rootfs:/DIR");
+    }
+
+    public static boolean isPort(String text) {
+        return text.matches("[1-9][0-9]{0,4}") && Integer.parseInt(text) < 1 << 16;
     }
 
     private static void checkMemory(String size) {
