@@ -7,7 +7,7 @@
     <version>0.7.0</version>
   </parent>
   <artifactId>lamplighter-keeper</artifactId>
-  <description>The file system of volumes, and the process that serves them to a box's containers through FUSE.</description>
+  <description>The process that serves volumes to a box's containers through FUSE.</description>
 
   <dependencies>
     <dependency>

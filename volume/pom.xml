@@ -7,7 +7,7 @@
     <version>0.7.0</version>
   </parent>
   <artifactId>lamplighter-volume</artifactId>
-  <description>The protocol of volumes: opening, saving, snapshots and collection, with no I/O.</description>
+  <description>Volumes, with no I/O: their tree of files, and how that is opened, saved, snapshotted and collected.</description>
 
   <dependencies>
     <dependency>

@@ -9,13 +9,13 @@ import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
 import lamplighter.keeper.loop.Loop;
-import lamplighter.keeper.tree.Progress;
-import lamplighter.keeper.tree.Tree;
-import lamplighter.keeper.tree.Usage;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
 import lamplighter.volume.Volume;
 import lamplighter.volume.VolumeStore;
+import lamplighter.volume.tree.Progress;
+import lamplighter.volume.tree.Tree;
+import lamplighter.volume.tree.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,8 +8,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
-import lamplighter.keeper.tree.Damage;
-import lamplighter.keeper.tree.Index;
 import lamplighter.volume.Ending;
 import lamplighter.volume.FetchResult;
 import lamplighter.volume.Mark;
@@ -20,6 +18,8 @@ import lamplighter.volume.Version;
 import lamplighter.volume.View;
 import lamplighter.volume.Volume;
 import lamplighter.volume.VolumeStore;
+import lamplighter.volume.tree.Damage;
+import lamplighter.volume.tree.Index;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,12 +9,12 @@ import java.util.List;
 import lamplighter.keeper.fuse.Backing;
 import lamplighter.keeper.fuse.Session;
 import lamplighter.keeper.loop.Loop;
-import lamplighter.keeper.tree.Errno;
-import lamplighter.keeper.tree.Piece;
-import lamplighter.keeper.tree.Quota;
-import lamplighter.keeper.tree.Refusal;
-import lamplighter.keeper.tree.Tree;
 import lamplighter.volume.ObjectId;
+import lamplighter.volume.tree.Errno;
+import lamplighter.volume.tree.Piece;
+import lamplighter.volume.tree.Quota;
+import lamplighter.volume.tree.Refusal;
+import lamplighter.volume.tree.Tree;
 import org.jspecify.annotations.Nullable;
 
 /** One run's use of a volume: its folders are filled, and then it is mounted. */

@@ -4,10 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import lamplighter.keeper.tree.Index;
-import lamplighter.keeper.tree.ObjectSink;
-import lamplighter.keeper.tree.Rewrite;
-import lamplighter.keeper.tree.Tree;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.volume.Contents;
 import lamplighter.volume.Ending;
@@ -15,6 +11,10 @@ import lamplighter.volume.ObjectId;
 import lamplighter.volume.SaveResult;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.Volume;
+import lamplighter.volume.tree.Index;
+import lamplighter.volume.tree.ObjectSink;
+import lamplighter.volume.tree.Rewrite;
+import lamplighter.volume.tree.Tree;
 
 /**
  * Keeps an opened volume's tree in the bucket: it saves when asked, and otherwise within seconds, and it cleans.

@@ -18,13 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import lamplighter.keeper.loop.Buffer;
-import lamplighter.keeper.tree.Attributes;
-import lamplighter.keeper.tree.Folder;
-import lamplighter.keeper.tree.Inode;
-import lamplighter.keeper.tree.Owner;
-import lamplighter.keeper.tree.Refusal;
-import lamplighter.keeper.tree.RegularFile;
-import lamplighter.keeper.tree.Tree;
+import lamplighter.volume.tree.Attributes;
+import lamplighter.volume.tree.Folder;
+import lamplighter.volume.tree.Inode;
+import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Refusal;
+import lamplighter.volume.tree.RegularFile;
+import lamplighter.volume.tree.Tree;
 
 /**
  * Gives a volume the folders that it lacks, each with what the image has there. A folder lies at its path in the container, so one may be

@@ -3,8 +3,8 @@ package lamplighter.keeper;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.keeper.fuse.Ids;
-import lamplighter.keeper.tree.Owner;
-import lamplighter.keeper.tree.Quota;
+import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Quota;
 import org.jspecify.annotations.Nullable;
 
 /** Orders to the keeper. The {@linkplain lamplighter.keeper package} says how they go together. */

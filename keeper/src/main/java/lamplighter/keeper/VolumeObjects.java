@@ -12,11 +12,11 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import lamplighter.keeper.cache.Shelf;
-import lamplighter.keeper.tree.Piece;
 import lamplighter.volume.FetchResult;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.Version;
+import lamplighter.volume.tree.Piece;
 
 /**
  * Reads a volume's objects from the cache, or else from the bucket. A read is filled with checked bytes or never answered. A fetched object

@@ -1,6 +1,6 @@
 /**
  * The keeper: one process on each box that serves all its volumes through FUSE. Each volume has a thread of its own ({@code loop}), on
- * which the kernel's calls ({@code fuse}) change a tree in memory ({@code tree}), whose objects are read through the disk ({@code cache})
+ * which the kernel's calls ({@code fuse}) change a tree in memory ({@link lamplighter.volume.tree}), whose objects are read through the disk ({@code cache})
  * and saved by {@link lamplighter.volume.Volume}.
  *
  * <h2>Control</h2>

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
-import lamplighter.keeper.tree.Owner;
-import lamplighter.keeper.tree.Quota;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Quota;
 
 /** One loaded volume, as the keeper's parent sees it. Orders and answers go through their encoding. */
 final class TestVolume {

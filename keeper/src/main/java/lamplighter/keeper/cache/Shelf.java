@@ -13,9 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import lamplighter.keeper.loop.Buffer;
-import lamplighter.keeper.tree.Piece;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
+import lamplighter.volume.tree.Piece;
 
 /** One volume's cached objects, each in a file as the bucket has it. It is used on that volume's thread. */
 public final class Shelf implements AutoCloseable {

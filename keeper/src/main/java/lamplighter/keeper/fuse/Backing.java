@@ -3,8 +3,8 @@ package lamplighter.keeper.fuse;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
-import lamplighter.keeper.tree.Piece;
 import lamplighter.volume.ObjectId;
+import lamplighter.volume.tree.Piece;
 
 /** What a {@link Session} needs beside the tree. */
 public interface Backing {

@@ -1,8 +1,8 @@
 package lamplighter.keeper.fuse;
 
-import lamplighter.keeper.tree.Errno;
-import lamplighter.keeper.tree.Owner;
-import lamplighter.keeper.tree.Refusal;
+import lamplighter.volume.tree.Errno;
+import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Refusal;
 
 /**
  * The machine's ids for a container's users and groups. They differ from run to run, so the tree has only the container's own.

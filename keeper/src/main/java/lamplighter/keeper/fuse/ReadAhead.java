@@ -1,7 +1,7 @@
 package lamplighter.keeper.fuse;
 
-import lamplighter.keeper.tree.FileData;
-import lamplighter.keeper.tree.RegularFile;
+import lamplighter.volume.tree.FileData;
+import lamplighter.volume.tree.RegularFile;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches ahead of a file that is read from end to end. The kernel looks only 128 KiB ahead, and so would wait for each object in turn. */

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import lamplighter.keeper.loop.Buffer;
-import lamplighter.keeper.tree.Folder;
-import lamplighter.keeper.tree.Inode;
-import lamplighter.keeper.tree.Quota;
-import lamplighter.keeper.tree.Tree;
-import lamplighter.keeper.tree.Usage;
+import lamplighter.volume.tree.Folder;
+import lamplighter.volume.tree.Inode;
+import lamplighter.volume.tree.Quota;
+import lamplighter.volume.tree.Tree;
+import lamplighter.volume.tree.Usage;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the structures of replies, every byte of each. */

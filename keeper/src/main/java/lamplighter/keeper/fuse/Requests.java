@@ -1,21 +1,21 @@
 package lamplighter.keeper.fuse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static lamplighter.keeper.tree.Errno.EINVAL;
-import static lamplighter.keeper.tree.Errno.ENAMETOOLONG;
-import static lamplighter.keeper.tree.Errno.ENOSYS;
-import static lamplighter.keeper.tree.Errno.ENOTDIR;
-import static lamplighter.keeper.tree.Errno.EOPNOTSUPP;
+import static lamplighter.volume.tree.Errno.EINVAL;
+import static lamplighter.volume.tree.Errno.ENAMETOOLONG;
+import static lamplighter.volume.tree.Errno.ENOSYS;
+import static lamplighter.volume.tree.Errno.ENOTDIR;
+import static lamplighter.volume.tree.Errno.EOPNOTSUPP;
 
 import java.nio.ByteBuffer;
-import lamplighter.keeper.tree.Attributes;
-import lamplighter.keeper.tree.Folder;
-import lamplighter.keeper.tree.Inode;
-import lamplighter.keeper.tree.Owner;
-import lamplighter.keeper.tree.Refusal;
-import lamplighter.keeper.tree.RegularFile;
-import lamplighter.keeper.tree.Symlink;
-import lamplighter.keeper.tree.Tree;
+import lamplighter.volume.tree.Attributes;
+import lamplighter.volume.tree.Folder;
+import lamplighter.volume.tree.Inode;
+import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Refusal;
+import lamplighter.volume.tree.RegularFile;
+import lamplighter.volume.tree.Symlink;
+import lamplighter.volume.tree.Tree;
 
 /** Turns each request that needs no waiting into one call on the tree. */
 final class Requests {

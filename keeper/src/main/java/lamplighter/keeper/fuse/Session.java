@@ -7,12 +7,12 @@ import java.util.List;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.loop.Syscalls;
-import lamplighter.keeper.tree.Errno;
-import lamplighter.keeper.tree.Piece;
-import lamplighter.keeper.tree.Refusal;
-import lamplighter.keeper.tree.RegularFile;
-import lamplighter.keeper.tree.Tree;
 import lamplighter.node.Descriptors;
+import lamplighter.volume.tree.Errno;
+import lamplighter.volume.tree.Piece;
+import lamplighter.volume.tree.Refusal;
+import lamplighter.volume.tree.RegularFile;
+import lamplighter.volume.tree.Tree;
 
 /**
  * One mount of a tree, served on its volume's thread. Only a read can wait, and other requests are served meanwhile.

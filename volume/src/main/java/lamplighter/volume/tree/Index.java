@@ -1,0 +1,162 @@
+package lamplighter.volume.tree;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import lamplighter.protocol.kernel.packed.Packer;
+import lamplighter.protocol.kernel.packed.Unpacker;
+import lamplighter.volume.ObjectId;
+
+/**
+ * Stores a tree as layers, each of which changes the one before it. The last layer is in the <i>root</i>, which a head carries, and holds
+ * the newest bytes of files too. So a small save needs no object. The other layers are objects, which the root lists.
+ *
+ * <pre>
+ * root   format, list of objects, layer (see {@link LayerWriter})
+ * </pre>
+ *
+ * The objects, one after another, are the earlier layers. Once they are many, or mostly outdated, one layer replaces them all.
+ */
+public final class Index {
+    /** Every save repeats these, and sealing them costs a put and later a delete (journal/volume-file-system.md). */
+    static final int MOST_INLINE_BYTES = 192 << 10;
+
+    private static final int FORMAT = 1;
+    private static final int MOST_ROOT_CHANGES = 16 << 10;
+
+    /** How many more objects than its bytes need an index may have. */
+    private static final int MOST_SMALL_OBJECTS = 15;
+
+    private final Tree tree;
+    private final List<ObjectId> objects;
+
+    private Index(Tree tree, List<ObjectId> objects) {
+        this.tree = tree;
+        this.objects = objects;
+    }
+
+    /** What the earlier layers of that root are made of. */
+    public static List<Piece> layersOf(byte[] root) throws Damage {
+        var pieces = new ArrayList<Piece>();
+        try {
+            int position = 0;
+            for (ObjectId object : root.length == 0 ? List.<ObjectId>of() : objectsOf(new Unpacker(root))) {
+                pieces.add(new Piece(object, 0, object.length(), position));
+                position = Math.addExact(position, object.length());
+            }
+        } catch (IndexOutOfBoundsException | ArithmeticException e) {
+            throw new Damage(e);
+        }
+        return pieces;
+    }
+
+    private static List<ObjectId> objectsOf(Unpacker root) throws Damage {
+        Damage.when(root.number() != FORMAT, "its format is not this release's");
+        var objects = new ArrayList<ObjectId>();
+        for (long left = root.number(); left > 0; left--) {
+            objects.add(LayerReader.object(root));
+        }
+        return objects;
+    }
+
+    /**
+     * @param root empty for a volume that has never been saved
+     * @param layers the bytes of {@link #layersOf}
+     * @param clock gives files their times
+     */
+    public static Index read(byte[] root, byte[] layers, LongSupplier clock) throws Damage {
+        if (root.length == 0) {
+            return new Index(Tree.empty(clock), new ArrayList<>());
+        }
+        var tree = new Tree(clock);
+        try {
+            var last = new Unpacker(root);
+            List<ObjectId> objects = objectsOf(last);
+            for (var earlier = new Unpacker(layers); earlier.hasMore(); ) {
+                new LayerReader(tree, earlier, false).read();
+            }
+            new LayerReader(tree, last, true).read();
+            Damage.when(last.hasMore(), "its root is too long");
+            LayerReader.finish(tree);
+            return new Index(tree, objects);
+        } catch (IndexOutOfBoundsException | ArithmeticException e) {
+            throw new Damage(e);
+        }
+    }
+
+    public Tree tree() {
+        return tree;
+    }
+
+    /** Every object that the tree needs: its layers and its packs. */
+    public Set<ObjectId> objects() {
+        var all = new HashSet<>(tree.contents.packs.objects());
+        all.addAll(objects);
+        return all;
+    }
+
+    /** The size of the earlier layers. */
+    public long storedBytes() {
+        long sum = 0;
+        for (ObjectId object : objects) {
+            sum += object.length();
+        }
+        return sum;
+    }
+
+    /** A root that shows the tree as it is now. It needs every object that the sink has been given and not told to drop. */
+    public byte[] cut(ObjectSink sink) {
+        if (tree.contents.freshLive() > MOST_INLINE_BYTES) {
+            tree.contents.seal();
+        }
+        tree.contents.trim();
+        tree.flush(sink);
+        Packer root = rootStart();
+        int inline = LayerWriter.writeChanges(tree, root);
+        if (root.size() - inline <= MOST_ROOT_CHANGES && !isOutdated(0)) {
+            return root.toBytes();
+        }
+        addLayer(sink, root.size() - inline);
+        root = rootStart();
+        LayerWriter.writeChanges(tree, root);
+        return root.toBytes();
+    }
+
+    private Packer rootStart() {
+        var root = new Packer();
+        root.number(FORMAT);
+        root.number(objects.size());
+        objects.forEach(object -> LayerWriter.object(root, object));
+        return root;
+    }
+
+    /** The estimate is more than a whole layer can take, so that one which was just written is never outdated. */
+    private boolean isOutdated(int moreBytes) {
+        Usage usage = tree.usage;
+        long whole = 64L * usage.inodes + 6L * usage.names + usage.text + 16 * usage.extents;
+        return storedBytes() + moreBytes > MOST_ROOT_CHANGES + whole + 24L * tree.contents.packs.table.size();
+    }
+
+    private void addLayer(ObjectSink sink, int aboutBytes) {
+        tree.contents.seal();
+        tree.flush(sink);
+        var layer = new Packer();
+        if (isOutdated(aboutBytes) || objects.size() - storedBytes() / Pack.MAX_BYTES >= MOST_SMALL_OBJECTS) {
+            objects.forEach(sink::drop);
+            objects.clear();
+            LayerWriter.writeWhole(tree, layer);
+        } else {
+            LayerWriter.writeChanges(tree, layer);
+        }
+        byte[] bytes = layer.toBytes();
+        for (int at = 0; at < bytes.length; at += Pack.MAX_BYTES) {
+            objects.add(sink.add(Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + Pack.MAX_BYTES))));
+        }
+        tree.changes.inodes.forEach(inode -> inode.isIndexed = true);
+        tree.changes = new Changes();
+        tree.contents.packs.unindexed.clear();
+    }
+}

@@ -1,0 +1,103 @@
+package lamplighter.volume.tree;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts a tree's changes, and says which of them output must wait for. Every head holds all changes so far, whatever their
+ * urgency, so an exception here can cost only the newest of its own kind, and never reorders any.
+ */
+public final class Progress {
+    private static final String SHARED_MEMORY = "-shm";
+    private static final String LOG = "-wal";
+
+    private List<Glob> lazy = List.of();
+    private long due;
+    private long written;
+    private long synced;
+
+    private enum Urgency {
+        /** SQLite makes it again. It goes with the next save, and causes none. */
+        SCRATCH,
+        /** It is saved soon, and no output waits for it. */
+        LAZY,
+        /** No output may overtake it. */
+        HOLDING
+    }
+
+    /** Counts the changes that should be saved soon. */
+    public long due() {
+        return due;
+    }
+
+    /** What {@link #due} was after the last change that replies wait for. */
+    public long written() {
+        return written;
+    }
+
+    /** What {@link #written} was at the last {@code fsync}. */
+    public long synced() {
+        return synced;
+    }
+
+    /** Changes to what these match hold no reply. See {@link Glob}. */
+    public void setLazy(List<String> globs) {
+        lazy = globs.stream().map(Glob::new).toList();
+    }
+
+    /** The app has called {@code fsync} on it. */
+    public void sync(Inode inode) {
+        if (urgency(inode) == Urgency.HOLDING) {
+            synced = written;
+        }
+    }
+
+    /** Counts a change to how the tree is stored, which the app cannot see. */
+    public void countUpkeep() {
+        due++;
+    }
+
+    void count(Inode inode) {
+        Urgency urgency = urgency(inode);
+        if (urgency != Urgency.SCRATCH) {
+            due++;
+        }
+        if (urgency == Urgency.HOLDING) {
+            written = due;
+        }
+    }
+
+    /** By the name and size that it has now. So a change of either is counted both before and after. */
+    private Urgency urgency(Inode inode) {
+        if (inode.names == 0) {
+            return Urgency.SCRATCH;
+        }
+        Entry entry = inode.entry;
+        if (entry == null) {
+            return Urgency.HOLDING;
+        }
+        if (inode instanceof RegularFile file && isScratch(entry, file)) {
+            return Urgency.SCRATCH;
+        }
+        return isLazy(entry) ? Urgency.LAZY : Urgency.HOLDING;
+    }
+
+    /** A mere read of a database in WAL mode makes and deletes both of these. */
+    private static boolean isScratch(Entry entry, RegularFile file) {
+        String name = entry.name;
+        return (name.endsWith(SHARED_MEMORY) || (name.endsWith(LOG) && file.size == 0))
+                && entry.folder.child(name.substring(0, name.lastIndexOf('-'))) instanceof RegularFile beside
+                && beside.isDatabase;
+    }
+
+    private boolean isLazy(Entry entry) {
+        if (lazy.isEmpty()) {
+            return false;
+        }
+        var path = new ArrayList<String>();
+        for (Entry step = entry; step != null; step = step.folder.entry) {
+            path.add(step.name);
+        }
+        return lazy.stream().anyMatch(glob -> glob.matches(path.reversed()));
+    }
+}
