@@ -27,7 +27,6 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
-import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +98,7 @@ public final class DemoApp implements AppRun {
     }
 
     private void serve(AdmittedRequest request, AppTenure.State state) {
-        if (stopped || !(state instanceof AppTenure.State.Known(byte[] stored, Definition _, Definition _))) {
+        if (stopped || !(state instanceof AppTenure.State.Known(byte[] stored, var _, var _, var _))) {
             request.fail(GATEWAY_TIMEOUT, "its count could not be read");
             return;
         }

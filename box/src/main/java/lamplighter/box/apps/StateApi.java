@@ -54,7 +54,6 @@ import lamplighter.node.Listening;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Quantities;
-import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.net.ConnectionQuota;
@@ -278,7 +277,7 @@ public final class StateApi {
 
         private void read(ChannelHandlerContext context, RunTenure grant) {
             grant.readState(read -> context.executor().execute(() -> {
-                if (read instanceof AppTenure.State.Known(byte[] state, Definition _, Definition _)) {
+                if (read instanceof AppTenure.State.Known(byte[] state, var _, var _, var _)) {
                     answer(context, state == null ? NOT_FOUND : OK, state == null ? NOTHING : state);
                 } else {
                     answer(context, SERVICE_UNAVAILABLE, NOTHING);

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
-import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.binding.SavedState;
 
@@ -115,7 +114,7 @@ public final class Ownership {
         giveUpAtTheEnd(read, new AppTenure.State.Unavailable());
         if (read.completeOnTimeout(new AppTenure.State.Unavailable(), LONGEST_COMMIT.toMillis(), MILLISECONDS)
                         .join()
-                instanceof AppTenure.State.Known(byte[] bytes, Definition _, Definition _)) {
+                instanceof AppTenure.State.Known(byte[] bytes, var _, var _, var _)) {
             return Optional.ofNullable(bytes).map(byte[]::clone);
         }
         throw new IllegalStateException("the state of " + app() + " cannot be read from the bucket");

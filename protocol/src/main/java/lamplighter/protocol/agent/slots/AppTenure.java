@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Symptoms;
@@ -33,7 +34,13 @@ public interface AppTenure {
         record Known(
                 byte @Nullable [] bytes,
                 Definition definition,
-                @Nullable Definition fallback) implements State {
+                @Nullable Definition fallback,
+                @Nullable AppVolume volume)
+                implements State {
+            public Known(byte @Nullable [] bytes, Definition definition, @Nullable Definition fallback) {
+                this(bytes, definition, fallback, null);
+            }
+
             public Known(byte @Nullable [] bytes) {
                 this(bytes, Definition.NONE);
             }

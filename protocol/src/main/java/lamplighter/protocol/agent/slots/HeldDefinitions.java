@@ -106,7 +106,7 @@ final class HeldDefinitions {
                             draft,
                             answer -> onProtocolThread(() -> {
                                 switch (answer) {
-                                    case ImageLookup.Found(String digest) ->
+                                    case ImageLookup.Found(String digest, List<String> _) ->
                                         carryOut(order, asked.with(draft.pinnedTo(digest)), done);
                                     case ImageLookup.Missing(String why) -> fail(order, why, done);
                                 }

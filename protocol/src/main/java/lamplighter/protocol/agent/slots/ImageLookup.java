@@ -1,11 +1,19 @@
 package lamplighter.protocol.agent.slots;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a box found when it asked which build a tag names. */
 public sealed interface ImageLookup {
-    /** @param digest null on a box whose apps ignore images: the demo app, and those of the library */
-    record Found(@Nullable String digest) implements ImageLookup {}
+    /**
+     * @param digest null on a box whose apps ignore images: the demo app, and those of the library
+     * @param folders those that the image declares as a {@code VOLUME}
+     */
+    record Found(@Nullable String digest, List<String> folders) implements ImageLookup {
+        public Found(@Nullable String digest) {
+            this(digest, List.of());
+        }
+    }
 
     record Missing(String why) implements ImageLookup {}
 }

@@ -63,7 +63,10 @@ final class StatePages implements StateTree.Pages {
         return state.lost() || !state.versions().mayRun()
                 ? new AppTenure.State.Lost()
                 : new AppTenure.State.Known(
-                        state.bytes(), state.versions().next(), state.versions().fallback());
+                        state.bytes(),
+                        state.versions().next(),
+                        state.versions().fallback(),
+                        state.versions().volume());
     }
 
     PageCache cache() {

@@ -1,5 +1,7 @@
 package lamplighter.protocol.state.app;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collections;
@@ -11,6 +13,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.Quantities;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +24,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 0 for an app that has never been given one
  * @param digest of its image, so that every run of it has the same code
+ * @param imageFolders the folders that its image, and those of the versions before it, declare as a {@code VOLUME}
  */
 public record Definition(
         long version,
         SortedMap<String, String> keys,
-        @Nullable String digest) {
+        @Nullable String digest,
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> imageFolders) {
     public static final Definition NONE = new Definition(0, new TreeMap<>());
 
     public Definition {
         keys = Collections.unmodifiableSortedMap(new TreeMap<>(keys));
+        imageFolders = List.copyOf(imageFolders);
+    }
+
+    public Definition(long version, SortedMap<String, String> keys, @Nullable String digest) {
+        this(version, keys, digest, List.of());
     }
 
     public Definition(long version, SortedMap<String, String> keys) {
@@ -41,7 +52,7 @@ public record Definition(
         changed.putAll(changes);
         changed.values().removeIf(String::isEmpty);
         String image = changes.get("image");
-        return new Definition(next, changed, image == null ? digest : digestIn(image));
+        return new Definition(next, changed, image == null ? digest : digestIn(image), imageFolders);
     }
 
     private static @Nullable String digestIn(String image) {
@@ -50,7 +61,25 @@ public record Definition(
     }
 
     public Definition pinnedTo(@Nullable String imageDigest) {
-        return new Definition(version, keys, imageDigest);
+        return new Definition(version, keys, imageDigest, imageFolders);
+    }
+
+    /** With those folders of its image too, unless its keys say which it has. */
+    public Definition declaring(List<String> ofImage) {
+        return namesItsFolders()
+                ? this
+                : new Definition(
+                        version,
+                        keys,
+                        digest,
+                        VolumeKeys.outermost(Stream.concat(imageFolders.stream(), ofImage.stream())));
+    }
+
+    /** That earlier version, as the one after this. It keeps this one's volume, since folders belong to the app. */
+    public Definition backTo(long next, Definition earlier) {
+        var back = new TreeMap<>(Maps.filterKeys(earlier.keys, key -> !VolumeKeys.has(key)));
+        back.putAll(Maps.filterKeys(keys, VolumeKeys::has));
+        return new Definition(next, back, earlier.digest, imageFolders);
     }
 
     /** Whether a box has yet to look up which build its image is. A root folder has no digest. */
@@ -66,19 +95,23 @@ public record Definition(
 
     /** Whether the two differ in nothing but their numbers. */
     public boolean runsAs(Definition other) {
-        return keys.equals(other.keys) && Objects.equals(digest, other.digest);
+        return keys.equals(other.keys)
+                && Objects.equals(digest, other.digest)
+                && imageFolders.equals(other.imageFolders);
     }
 
     /** Whether a run of one is a run of the other: they differ at most in where and when the app runs. */
     public boolean startsAs(Definition other) {
-        return runKeys().equals(other.runKeys()) && Objects.equals(digest, other.digest);
+        return runKeys().equals(other.runKeys())
+                && Objects.equals(digest, other.digest)
+                && imageFolders.equals(other.imageFolders);
     }
 
     /** This version's run, where and when the other says. Those keys hold for a run of any version. */
     Definition placedAs(Definition other) {
         var placed = new TreeMap<>(runKeys());
         placed.putAll(Maps.filterKeys(other.keys, DefinitionKeys::holdsAtOnce));
-        return new Definition(version, placed, digest);
+        return new Definition(version, placed, digest, imageFolders);
     }
 
     private Map<String, String> runKeys() {
@@ -164,6 +197,30 @@ public record Definition(
 
     public Optional<Boolean> keepAlive() {
         return key("keep-alive").map("on"::equals);
+    }
+
+    /** The folders that follow the app. None lies within another. */
+    public List<String> folders() {
+        return key(VolumeKeys.FOLDERS)
+                .map(named -> named.equals(VolumeKeys.OFF)
+                        ? List.<String>of()
+                        : VolumeKeys.outermost(VolumeKeys.split(named).stream()))
+                .orElse(imageFolders);
+    }
+
+    /** Whether its keys say which folders it has, so that its image does not. */
+    public boolean namesItsFolders() {
+        return keys.containsKey(VolumeKeys.FOLDERS);
+    }
+
+    /** The quota of its folders together. */
+    public long volumeBytes() {
+        return key(VolumeKeys.SIZE).map(Quantities::size).orElse(VolumeKeys.USUAL_BYTES);
+    }
+
+    /** Globs for the files in its folders that hold no reply. */
+    public List<String> lazyFiles() {
+        return key(VolumeKeys.LAZY).map(VolumeKeys::split).orElse(List.of());
     }
 
     public Constraint constraint() {

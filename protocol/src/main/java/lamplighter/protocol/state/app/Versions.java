@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the current version, which has never served, did not start
  * @param history the last few versions before the current one to have served, newest first, to which a rollback may return by number
  * @param symptoms of the last version to have shown any
+ * @param volume null until a version with folders is about to run. It outlasts every version, even one that has no folders.
  */
 public record Versions(
         Status status,
@@ -45,7 +46,8 @@ public record Versions(
 
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Definition> history,
 
-        @Format4 @Nullable Symptoms symptoms) {
+        @Format4 @Nullable Symptoms symptoms,
+        @Format4 @Nullable AppVolume volume) {
     /** An app that has never been given a definition is taken to have served without one. */
     public static final Versions NONE = blank(Status.SERVED);
 
@@ -112,7 +114,7 @@ public record Versions(
             @Format4 @Nullable RequestId id) {}
 
     private static Versions blank(Status status) {
-        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of(), null);
+        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of(), null, null);
     }
 
     public boolean mayRun() {
@@ -219,13 +221,15 @@ public record Versions(
                 changed,
                 proves ? null : failure,
                 history,
-                symptoms);
+                symptoms,
+                volume);
     }
 
     /** A run of that version has failed to start. That counts only against a version which has never served, and has a fallback. */
     public Versions failed(Definition run, String cause) {
         return fallback() != null && current.startsAs(run)
-                ? new Versions(status, current, earlier, deploying, log, changed, shortened(cause), history, symptoms)
+                ? new Versions(
+                        status, current, earlier, deploying, log, changed, shortened(cause), history, symptoms, volume)
                 : this;
     }
 
@@ -243,16 +247,31 @@ public record Versions(
                 changed,
                 failure,
                 history,
-                symptoms);
+                symptoms,
+                volume);
     }
 
     public Versions showing(@Nullable Symptoms seen) {
-        return new Versions(status, current, earlier, deploying, log, changed, failure, history, seen);
+        return new Versions(status, current, earlier, deploying, log, changed, failure, history, seen, volume);
+    }
+
+    public Versions withVolume(@Nullable AppVolume other) {
+        return new Versions(status, current, earlier, deploying, log, changed, failure, history, symptoms, other);
+    }
+
+    /** The first volume to be stored stands. */
+    public Versions volumeMade(AppVolume made) {
+        return volume == null && !equals(NONE) ? withVolume(made) : this;
+    }
+
+    /** An operator may have given the app another volume meanwhile. */
+    public Versions volumeSaved(AppVolume saved) {
+        return volume != null && volume.id().equals(saved.id()) ? withVolume(volume.savedUpTo(saved.mark())) : this;
     }
 
     private static Definition withDigestOf(Definition found, Definition version) {
         return version.lacksDigest() && version.image().equals(found.image())
-                ? version.pinnedTo(found.digest())
+                ? version.pinnedTo(found.digest()).declaring(found.imageFolders())
                 : version;
     }
 
@@ -270,7 +289,8 @@ public record Versions(
                         : requireNonNullElse(changed, KeyChanges.NONE).with(current, definition),
                 null,
                 next.keepsHistory() ? keptAsFarAsTheyFit() : history,
-                symptoms);
+                symptoms,
+                volume);
     }
 
     private List<Definition> keptAsFarAsTheyFit() {
@@ -282,7 +302,7 @@ public record Versions(
     }
 
     private Versions with(@Nullable Attempt attempt, List<Outcome> logged) {
-        return new Versions(status, current, earlier, attempt, logged, changed, failure, history, symptoms);
+        return new Versions(status, current, earlier, attempt, logged, changed, failure, history, symptoms, volume);
     }
 
     private List<Outcome> logging(Attempt attempt, Ending ending, @Nullable String cause) {

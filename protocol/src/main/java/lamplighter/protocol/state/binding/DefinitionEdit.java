@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(DefinitionEdit.BeginDeploy.class),
     @JsonSubTypes.Type(DefinitionEdit.EndDeploy.class),
     @JsonSubTypes.Type(DefinitionEdit.Served.class),
-    @JsonSubTypes.Type(DefinitionEdit.Showed.class)
+    @JsonSubTypes.Type(DefinitionEdit.Showed.class),
+    @JsonSubTypes.Type(DefinitionEdit.VolumeMade.class),
+    @JsonSubTypes.Type(DefinitionEdit.VolumeSaved.class),
+    @JsonSubTypes.Type(DefinitionEdit.SetVolume.class)
 })
 public sealed interface DefinitionEdit {
     AppRef app();
@@ -36,6 +40,9 @@ public sealed interface DefinitionEdit {
             case Served served -> before.served(served.definition());
             case Showed(AppRef _, long version, Symptoms.Kind kind, StoreTime at) ->
                 before.mayRun() ? before.showing(Symptoms.adding(before.symptoms(), version, kind, at)) : before;
+            case VolumeMade made -> before.volumeMade(made.volume());
+            case VolumeSaved saved -> before.volumeSaved(saved.volume());
+            case SetVolume set -> before.withVolume(set.volume());
             case Pinned pinned -> before.pinned(pinned.found());
             case Failed failed -> before.failed(failed.run(), failed.cause());
         };
@@ -59,6 +66,13 @@ public sealed interface DefinitionEdit {
     record Served(AppRef app, Definition definition) implements DefinitionEdit {}
 
     record Showed(AppRef app, long version, @Format4 Symptoms.Kind kind, StoreTime at) implements DefinitionEdit {}
+
+    record VolumeMade(AppRef app, @Format4 AppVolume volume) implements DefinitionEdit {}
+
+    record VolumeSaved(AppRef app, @Format4 AppVolume volume) implements DefinitionEdit {}
+
+    /** An operator's, for the app's next run. */
+    record SetVolume(AppRef app, @Format4 @Nullable AppVolume volume) implements DefinitionEdit {}
 
     /**
      * What the next start would find out again. It goes straight into the app's page, or is dropped. So it never lies in a stored

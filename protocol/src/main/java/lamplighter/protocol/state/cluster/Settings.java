@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rideMillis the bound on a ride, or 0 for the longest
  * @param secretKey the public key that new secrets are sealed to
  * @param rehearsal whether the cluster is a restored copy whose apps may reach nothing. No command changes it.
+ * @param volumeBucket where new volumes go, or null for the cluster's own bucket
  */
 public record Settings(
         long leaseMillis,
@@ -48,8 +49,9 @@ public record Settings(
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String secretKey,
 
-        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean rehearsal) {
-    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false);
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean rehearsal,
+        @Format4 @Nullable String volumeBucket) {
+    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false, null);
 
     /** Part of the bucket's format, so that it holds for every backup and copy, however old. */
     public static final Duration LONGEST_RIDE = Duration.ofHours(24);
@@ -96,6 +98,10 @@ public record Settings(
 
     public Settings withSecretKey(@Nullable String value) {
         return with(next -> next.secretKey = value);
+    }
+
+    public Settings withVolumeBucket(@Nullable String value) {
+        return with(next -> next.volumeBucket = value);
     }
 
     public Settings withRehearsal(boolean value) {
@@ -166,6 +172,7 @@ public record Settings(
         private long rideMillis = rideMillis();
         private @Nullable String secretKey = secretKey();
         private boolean rehearsal = rehearsal();
+        private @Nullable String volumeBucket = volumeBucket();
 
         Settings build() {
             return new Settings(
@@ -179,7 +186,8 @@ public record Settings(
                     rideOut,
                     rideMillis,
                     secretKey,
-                    rehearsal);
+                    rehearsal,
+                    volumeBucket);
         }
     }
 }

@@ -1,0 +1,32 @@
+package lamplighter.protocol.state.app;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import lamplighter.protocol.kernel.Context;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which volume an app has, and how far it is known to have come. This is stored before the app first runs with it, so a volume whose
+ * head is missing or older is seen to be lost, and the app never starts empty.
+ *
+ * @param id begins with the app's id, and is never used again
+ * @param bucket null for the cluster's own
+ * @param mark of the first opening, or of the last save before the app's latest sleep
+ */
+public record AppVolume(
+        String id,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String bucket,
+        long mark) {
+    /** How the id of every volume of that app begins. */
+    public static String idPrefix(AppId app) {
+        return app.text() + "-";
+    }
+
+    public static String newId(AppId app, Context context) {
+        return idPrefix(app) + context.uniqueId();
+    }
+
+    /** A mark never falls. */
+    public AppVolume savedUpTo(long later) {
+        return new AppVolume(id, bucket, Math.max(mark, later));
+    }
+}
