@@ -22,6 +22,7 @@ final class BoxContext {
     final AppHost host;
     final AppTimeouts timeouts;
     final HeldReplies replies;
+    final Arrivals arrivals;
 
     volatile @Nullable Profile profile;
 
@@ -43,6 +44,7 @@ final class BoxContext {
         this.host = host;
         this.timeouts = timeouts;
         replies = new HeldReplies(host.traffic());
+        arrivals = new Arrivals(host.preparer());
     }
 
     String name() {

@@ -20,6 +20,7 @@ import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.NextRun;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -269,12 +270,17 @@ public final class HostedApps implements Apps {
     }
 
     @Override
-    public void prepare(AppRef app, Definition definition) {
-        Preparer preparer = host.preparer();
-        if (preparer != null && AppName.isValid(app.name()) && box.objectionTo(definition) == null) {
-            traffic.execute(() -> preparer.prepare(
-                    app, definition, box.footprintOf(app).perMinute.at(traffic.now())));
+    public void prepare(Notice notice, Consumer<Optional<String>> prepared) {
+        if (AppName.isValid(notice.app().name()) && box.objectionTo(notice.definition()) == null) {
+            traffic.execute(() -> box.arrivals.add(notice, prepared));
+        } else {
+            prepared.accept(Optional.empty()); // It will not run here, and needs nothing.
         }
+    }
+
+    @Override
+    public void endNotices(int slot, boolean claimed) {
+        traffic.execute(() -> box.arrivals.end(slot, claimed));
     }
 
     @Override
@@ -435,6 +441,7 @@ public final class HostedApps implements Apps {
     }
 
     private CompletableFuture<Void> killEverything() {
+        box.arrivals.callOffAll();
         return CompletableFuture.allOf(List.copyOf(appsBySlot.values()).stream()
                         .map(slotApps -> vacate(slotApps.tenure(), SlotApps::kill))
                         .toArray(CompletableFuture[]::new))

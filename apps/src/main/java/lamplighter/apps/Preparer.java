@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -52,7 +53,27 @@ public final class Preparer {
         }
     }
 
-    private record Job(AppRef app, Definition definition, double perMinute) {}
+    private static final class Job {
+        final Notice notice;
+        Consumer<Optional<String>> ended;
+
+        Job(Notice notice, Consumer<Optional<String>> ended) {
+            this.notice = notice;
+            this.ended = ended;
+        }
+
+        AppRef app() {
+            return notice.app();
+        }
+
+        Definition definition() {
+            return notice.definition();
+        }
+
+        int perMinute() {
+            return notice.load().perMinute();
+        }
+    }
 
     private final Step step;
     private final Fetch imageOnly;
@@ -60,7 +81,7 @@ public final class Preparer {
     private final Scheduler traffic;
     private final AppEvents events;
     private final Map<AppRef, Job> queued = new LinkedHashMap<>();
-    private final Map<AppRef, Definition> running = new HashMap<>();
+    private final Map<AppRef, Job> running = new HashMap<>();
     private final Set<AppRef> awake = new HashSet<>();
 
     // Both go by the image's source, so that a registry which hangs holds up no other's images.
@@ -95,14 +116,24 @@ public final class Preparer {
         return headStart;
     }
 
-    void prepare(AppRef app, Definition definition, double perMinute) {
-        if (!definition.equals(running.get(app)) && !awake.contains(app) && queued.size() < MOST_QUEUED) {
-            queued.merge(
-                    app,
-                    new Job(app, definition, perMinute),
-                    (old, job) -> old.definition().version() > definition.version() ? old : job);
+    /** @param ended gets any failure, unless the app is called off, has another notice, or is woken first */
+    void prepare(Notice notice, Consumer<Optional<String>> ended) {
+        Job begun = running.get(notice.app());
+        if (begun != null && begun.definition().equals(notice.definition())) {
+            begun.ended = ended;
+        } else if (awake.contains(notice.app())) {
+            ended.accept(Optional.empty());
+        } else if (queued.size() >= MOST_QUEUED) {
+            ended.accept(Optional.of("too many others are waiting to be prepared"));
+        } else {
+            queued.put(notice.app(), new Job(notice, ended));
             runQueued();
         }
+    }
+
+    /** A step that has begun runs to its end. */
+    void callOff(AppRef app) {
+        queued.remove(app);
     }
 
     /** Goes before any preparation, since somebody waits for it. An image that is at hand needs no turn at its registry. */
@@ -155,7 +186,7 @@ public final class Preparer {
             if (turns.hasDiskForFetch(fetching.size())) {
                 run(job);
             } else {
-                events.notPrepared(job.app().name(), "found no room on the disk");
+                end(job, "found no room on the disk");
             }
         }
         nextTurn.cancel();
@@ -171,22 +202,30 @@ public final class Preparer {
                 .filter(job -> !isPreparing(job.app()))
                 .filter(job -> hasPlace.computeIfAbsent(
                         job.definition().imageSource(), source -> turns.mayPrepare(source, fetching.count(source))))
-                .max(Comparator.comparingDouble(Job::perMinute))
+                .max(Comparator.comparingInt(Job::perMinute))
                 .orElse(null);
     }
 
     private void run(Job job) {
         AppRef app = job.app();
         LocalTick began = traffic.now();
-        running.put(app, job.definition());
+        running.put(app, job);
         fetching.add(job.definition().imageSource());
         step.run(app, job.definition(), failure -> {
             running.remove(app);
-            failure.ifPresentOrElse(
-                    why -> events.notPrepared(app.name(), why),
-                    () -> events.prepared(app.name(), traffic.now().since(began)));
+            if (failure.isPresent()) {
+                end(job, failure.get());
+            } else {
+                events.prepared(app.name(), traffic.now().since(began));
+                job.ended.accept(failure);
+            }
             fetched(job.definition());
         });
+    }
+
+    private void end(Job job, String failure) {
+        events.notPrepared(job.app().name(), failure);
+        job.ended.accept(Optional.of(failure));
     }
 
     private void fetched(Definition definition) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.Want;
-import lamplighter.protocol.state.app.Resources;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,7 +84,8 @@ class StartQueueTest {
         assertThat(box.fetched).hasSize(8);
 
         box.apps.deploy(box.app("shop"), definition(1, "image", "well.example/shop"), _ -> {});
-        box.apps.prepare(box.app("heir").app(), definition(1, "image", "well.example/heir"));
+        box.apps.prepare(
+                TestBox.notice(box.app("heir").app(), definition(1, "image", "well.example/heir"), 0), _ -> {});
         box.pass(5);
 
         assertThat(box.app("shop").versionsServed).containsExactly(1L);
@@ -129,8 +129,8 @@ class StartQueueTest {
         });
         box.pass(0.5);
         for (TestApp app : apps(3)) {
-            box.apps.expect(app.app(), Integer.parseInt(app.name), Resources.NONE);
-            box.apps.prepare(app.app(), definition(1, "image", "x"));
+            box.apps.prepare(
+                    TestBox.notice(app.app(), definition(1, "image", "x"), Integer.parseInt(app.name)), _ -> {});
         }
 
         box.pass(0.4);

@@ -22,21 +22,25 @@ import java.util.stream.Stream;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
+import lamplighter.protocol.state.roster.Owner;
 import org.jspecify.annotations.Nullable;
 
 /** The apps of one slot on virtual time, on a machine whose starts share its cores evenly. The test is their edge and their protocol. */
@@ -117,6 +121,19 @@ final class TestBox implements Machine, Tenure, Gate {
             all.put(keys[i], keys[i + 1]);
         }
         return new Definition(version, all).pinnedTo(List.of(keys).contains("image") ? "stored" : null);
+    }
+
+    /** Of an app that was in use on a box that is silent. */
+    static Notice notice(AppRef app, Definition definition, int perMinute) {
+        return new Notice(
+                app,
+                new Owner("box-2", "silent", 2, 1),
+                false,
+                new AppLoad(app.name(), app.id(), 0, perMinute, 0, 0, null, null),
+                new AppTenure.State.Known(null, definition),
+                Binding.blank(0, "", new StoreTime(0)),
+                1,
+                false);
     }
 
     TestApp app(String name) {

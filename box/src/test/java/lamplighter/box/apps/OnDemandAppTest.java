@@ -14,8 +14,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Notice;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.beat.AppLoad;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.roster.Owner;
 import lamplighter.runner.run.Ending;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -325,7 +329,16 @@ class OnDemandAppTest {
     void anAppStartsOnlyAfterItsPrepareStepHasEndedEvenInFailure() throws Exception {
         var preparing = new CompletableFuture<Consumer<Optional<String>>>();
         fixture.prepare = (_, _, ended) -> preparing.complete(ended);
-        fixture.open().apps.prepare(FakeTenure.ref("shop"), Definition.NONE);
+        var notice = new Notice(
+                FakeTenure.ref("shop"),
+                new Owner("other", "silent", 2, 1),
+                false,
+                new AppLoad("shop", null, 1, 0, 0, 0, null, null),
+                new AppTenure.State.Known(null),
+                Binding.blank(1, "", new StoreTime(0)),
+                1,
+                false);
+        fixture.open().apps.prepare(notice, _ -> {});
         var ended = preparing.get();
         var request = fixture.get("shop");
         assertThat(fixture.get("blog").get().body()).isEqualTo("run 1");

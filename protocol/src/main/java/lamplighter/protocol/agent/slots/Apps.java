@@ -135,10 +135,16 @@ public interface Apps {
     }
 
     /**
-     * This box expects to inherit the app, and may fetch its code and data. Nothing may be started. It may be called again once the
-     * definition is known.
+     * Fetches the app's code and data. Nothing of the app may act. A later notice for the same app takes this one's place.
+     *
+     * @param prepared gets any failure, unless the notice ends first
      */
-    default void prepare(AppRef app, Definition definition) {}
+    default void prepare(Notice notice, Consumer<Optional<String>> prepared) {
+        prepared.accept(Optional.empty());
+    }
+
+    /** @param claimed true once the slot is this box's, after the wakes of its apps. False calls the slot's notices off. */
+    default void endNotices(int slot, boolean claimed) {}
 
     /** What its last owner said of an app that may come here. It orders preparations and starts, and reserves their memory. */
     default void expect(AppRef app, int perMinute, Resources cost) {}

@@ -24,6 +24,7 @@ import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.binding.StateTree;
 import lamplighter.protocol.state.budget.Job;
 import lamplighter.protocol.state.budget.Priority;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class Preparation {
     private static final class Inheritance {
         final Owner from;
         final LocalTick askedAt;
+        final Map<AppRef, Notice> given = new HashMap<>();
 
         @Nullable
         List<AppLoad> awake;
@@ -79,7 +81,7 @@ final class Preparation {
         }
     }
 
-    private record Fetch(Inheritance inheritance, Binding binding, AppRef app, int perMinute) {}
+    private record Fetch(Inheritance inheritance, Binding binding, AppRef app, AppLoad load) {}
 
     private final OwnershipContext ownership;
     private final Context context;
@@ -88,7 +90,8 @@ final class Preparation {
     /** By incarnation. */
     private final Map<String, CompletableFuture<Optional<Beat>>> beats = new HashMap<>();
 
-    private final Queue<Fetch> toFetch = new PriorityQueue<>(Comparator.comparingInt(fetch -> -fetch.perMinute()));
+    private final Queue<Fetch> toFetch =
+            new PriorityQueue<>(Comparator.comparingInt(fetch -> -fetch.load().perMinute()));
     private int fetching;
     private LocalTick crowdedAt = LocalTick.LONG_AGO;
 
@@ -108,7 +111,7 @@ final class Preparation {
         }
         Inheritance known = bySlot.get(slot);
         if (known != null && known.from.equals(owner) && !context.elapsed(known.askedAt, FRESH_FOR)) {
-            if (known.binding == null) {
+            if (binding != null && !binding.equals(known.binding)) {
                 known.binding = binding;
                 prepare(known);
             }
@@ -137,6 +140,7 @@ final class Preparation {
             wakeDue();
         } else if (inheritance != null) {
             bySlot.remove(slot);
+            ownership.apps().endNotices(slot, false);
             ownership.pageUpkeep().forget(slot);
         }
     }
@@ -145,12 +149,16 @@ final class Preparation {
     void wakeDue() {
         bySlot.values().removeIf(inheritance -> {
             Holding holding = inheritance.holding;
-            if (holding == null || !holding.isOpen()) {
-                return holding != null;
+            if (holding == null) {
+                return false;
+            } else if (!holding.isOpen()) {
+                ownership.apps().endNotices(holding.slot(), false);
+                return true;
             } else if (inheritance.awake == null || !holding.mayWake() || !ownership.leaseRunning()) {
                 return false;
             }
             inheritance.awake.forEach(app -> wake(holding, app));
+            ownership.apps().endNotices(holding.slot(), true);
             return true;
         });
     }
@@ -171,7 +179,7 @@ final class Preparation {
     private void wake(Holding holding, AppLoad app) {
         Routed routed = app.routed();
         AppRef ref = app.toPrepare().orElse(null);
-        if (ref != null && routed != null && app.trouble() == null && app.perMinute() + app.open() > 0) {
+        if (ref != null && routed != null && app.wasInUse()) {
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
                 ownership.apps().wake(tenure, Want.VISITOR, app.perMinute());
@@ -182,8 +190,8 @@ final class Preparation {
     private void prepare(Inheritance inheritance) {
         Binding binding = inheritance.binding;
         if (binding != null && inheritance.awake != null && inheritance.holding == null) {
-            inheritance.awake.forEach(app -> app.toPrepare()
-                    .ifPresent(ref -> toFetch.add(new Fetch(inheritance, binding, ref, app.perMinute()))));
+            inheritance.awake.forEach(
+                    app -> app.toPrepare().ifPresent(ref -> toFetch.add(new Fetch(inheritance, binding, ref, app))));
             fetchNext();
         }
     }
@@ -192,21 +200,61 @@ final class Preparation {
         while (fetching < FETCHES_AT_ONCE && !toFetch.isEmpty()) {
             Fetch next = toFetch.remove();
             // Once it is claimed, a wake fetches what it needs.
-            if (next.inheritance().equals(bySlot.get(next.binding().slot())) && next.inheritance().holding == null) {
+            if (isCurrent(next) && next.inheritance().holding == null) {
                 fetching++;
                 Futures.then(
                         context.scheduler(),
                         new StateTree(next.binding(), this::readPage)
                                 .find(next.app().id()),
                         state -> {
-                            if (StatePages.asRead(state) instanceof AppTenure.State.Known known) {
-                                ownership.apps().prepare(next.app(), known.definition());
+                            if (StatePages.asRead(state) instanceof AppTenure.State.Known known && isCurrent(next)) {
+                                give(next.inheritance(), noticeOf(next, known));
                             }
                             fetching--;
                             fetchNext();
                         });
             }
         }
+    }
+
+    private boolean isCurrent(Fetch fetch) {
+        return fetch.inheritance().equals(bySlot.get(fetch.binding().slot()))
+                && fetch.binding().equals(fetch.inheritance().binding);
+    }
+
+    /** An owner that serves on changes its binding with each commit, which is no reason to prepare again. */
+    private void give(Inheritance inheritance, Notice notice) {
+        Notice earlier = inheritance.given.get(notice.app());
+        if (earlier == null
+                || !earlier.planned()
+                || !notice.planned()
+                || !earlier.definition().equals(notice.definition())) {
+            inheritance.given.put(notice.app(), notice);
+            ownership.apps().prepare(notice, _ -> {});
+        }
+    }
+
+    private Notice noticeOf(Fetch fetch, AppTenure.State.Known state) {
+        Roster roster = ownership.roster();
+        Binding binding = fetch.binding();
+        Owner from = fetch.inheritance().from;
+        Binding claimed = binding.next("")
+                .claim(ownership.self(), roster, "", binding.since())
+                .finish();
+        Routed routed = fetch.load().routed();
+        Member owner = roster.hasLeft(from) ? null : roster.member(from.number());
+        return new Notice(
+                fetch.app(),
+                from,
+                owner != null && roster.heirNumber(binding.slot()) != owner.number(),
+                fetch.load(),
+                state,
+                binding,
+                routed == null
+                        ? claimed.generation()
+                        : routed.toward(fetch.app(), claimed).generation(),
+                binding.rider(roster).isPresent()
+                        || (owner != null && roster.longestRideOf(owner).isPositive()));
     }
 
     private void inSpareTurn(Consumer<Job> work) {

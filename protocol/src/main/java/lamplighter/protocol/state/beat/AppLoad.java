@@ -101,6 +101,11 @@ public record AppLoad(
         return Optional.ofNullable(id).map(known -> new AppRef(known, app));
     }
 
+    /** Whether an heir is to wake it with no visitor. */
+    public boolean wasInUse() {
+        return id != null && routed != null && trouble == null && perMinute + open > 0;
+    }
+
     /** A sound app's entry is no longer than it need be. */
     @JsonValue
     List<@Nullable Object> stored() {
