@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -31,8 +32,8 @@ public record Cgroup(String unified, Map<String, String> legacy) {
 
     static final int USUAL_WEIGHT = 100;
 
-    /** Of starts and fetches. Any lower, and one busy app would keep them from finishing. */
-    static final int LOW_WEIGHT = 20;
+    /** What v1 calls that. */
+    private static final int USUAL_SHARES = 1024;
 
     /** With a second of {@link BootClock}, it names an empty child that keeps its parent from being removed until then. */
     static final String HELD = "held-until-";
@@ -94,6 +95,10 @@ public record Cgroup(String unified, Map<String, String> legacy) {
         return new Cgroup(unified + "/" + name, folders);
     }
 
+    Cgroup sibling(String name) {
+        return child("../" + name);
+    }
+
     /** The names of its children in any hierarchy. */
     List<String> childNames() {
         return folders().stream()
@@ -122,7 +127,17 @@ public record Cgroup(String unified, Map<String, String> legacy) {
     /** Beside its siblings, which have 100 by default. Without the controller, it does nothing. */
     void setCpuWeight(int weight) {
         boolean isLegacy = legacy.containsKey("cpu");
-        order(isLegacy ? "cpu.shares" : "cpu.weight", isLegacy ? weight * 1024 / USUAL_WEIGHT : weight);
+        order(isLegacy ? "cpu.shares" : "cpu.weight", isLegacy ? weight * USUAL_SHARES / USUAL_WEIGHT : weight);
+    }
+
+    /** Empty without the controller, or if it does not exist. */
+    OptionalInt cpuWeight() {
+        boolean isLegacy = legacy.containsKey("cpu");
+        return read(file(isLegacy ? "cpu.shares" : "cpu.weight"))
+                .lines()
+                .mapToInt(Integer::parseInt)
+                .map(stated -> isLegacy ? stated * USUAL_WEIGHT / USUAL_SHARES : stated)
+                .findFirst();
     }
 
     public Accounts accounts(String controller) {

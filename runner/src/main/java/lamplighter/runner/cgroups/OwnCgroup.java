@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnCgroup {
     /** Where the processes go that were in it. Cgroup v2 gives controllers to no child of a cgroup that has processes. */
-    private static final String LEAF = "lamplighter.agent";
+    static final String LEAF = "lamplighter.agent";
 
     /** The most that the kernel takes. All the apps together have the default, 100. */
     private static final int AGENT_CPU_WEIGHT = 10_000;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.runner.process.ProcessGroups;
 import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Limits;
@@ -31,7 +32,7 @@ final class RunCgroup implements Enclosure {
         this.cgroup = cgroup;
         this.removal = removal;
         groups = new ProcessGroups(nice);
-        cgroup.setCpuWeight(Cgroup.LOW_WEIGHT);
+        rank(Urgency.WANTED);
         entrances.add(Files.createDirectory(Path.of(cgroup.unified(), MAIN)) + "/cgroup.procs");
         // The shell has one thread, and the kernel moves a thread more cheaply than a process.
         cgroup.legacy().values().forEach(folder -> entrances.add(folder + "/tasks"));
@@ -79,6 +80,11 @@ final class RunCgroup implements Enclosure {
         if (Files.exists(cgroup.file(swap))) { // A kernel may have no swap.
             cgroup.write(swap, legacy ? bytes : 0);
         }
+    }
+
+    @Override
+    public void rank(Urgency urgency) {
+        cgroup.setCpuWeight(CpuShares.weightOf(urgency));
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class RunCgroups implements Enclosures {
 
     private final Cgroup box;
     private final int nice;
+    private final CpuShares shares;
     private final @Nullable Strays strays;
 
     /** Those that have ended and could not be removed yet, oldest first. */
@@ -57,6 +58,7 @@ public final class RunCgroups implements Enclosures {
     public RunCgroups(Cgroup box, int nice, boolean mayStray, Scheduler scheduler) {
         this.box = box;
         this.nice = nice;
+        shares = new CpuShares(box, nice);
         token = new Cgroup(box.unified() + "/may-resume", Map.of());
         strays = mayStray ? new Strays(box, scheduler) : null;
         DeadMansSwitch.arm(box, scheduler);
@@ -84,7 +86,7 @@ public final class RunCgroups implements Enclosures {
         var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER_BACKGROUND, "sh"));
         try {
             if (Files.notExists(Path.of(tools.unified()))) {
-                tools.create().setCpuWeight(Cgroup.LOW_WEIGHT);
+                tools.create().setCpuWeight(CpuShares.weightOf(urgency));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -95,6 +97,11 @@ public final class RunCgroups implements Enclosures {
         }
         line.add("--");
         return List.copyOf(line);
+    }
+
+    @Override
+    public Runnable reserveCpu() {
+        return shares.reserve();
     }
 
     @Override

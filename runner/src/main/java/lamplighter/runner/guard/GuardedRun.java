@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
@@ -75,6 +76,7 @@ final class GuardedRun implements LiveRun {
     private Supplier<List<Integer>> carriers = List::of;
     private boolean endsWhenOutOfMemory;
     private boolean mayHaveDaemons;
+    private Runnable endReserve;
     private Runnable whenReached = () -> {};
     private Duration stopTimeout = Duration.ZERO;
     private Duration stopEndsBy = Duration.ZERO;
@@ -88,6 +90,7 @@ final class GuardedRun implements LiveRun {
         this.enclosures = enclosures;
         this.thread = thread;
         this.agent = agent;
+        endReserve = run.urgency() == Urgency.ORPHAN ? enclosures.reserveCpu() : () -> {};
     }
 
     @Override
@@ -102,6 +105,7 @@ final class GuardedRun implements LiveRun {
                 throw new IOException("the run has ended");
             }
             enclosure = enclosures.open(run.appId());
+            enclosure.rank(run.urgency());
         }
         return enclosure;
     }
@@ -122,6 +126,7 @@ final class GuardedRun implements LiveRun {
             throw new IllegalStateException("the run of app " + run.app() + " can take no enclosure");
         }
         enclosure = spare;
+        spare.rank(run.urgency());
     }
 
     @Override
@@ -272,10 +277,16 @@ final class GuardedRun implements LiveRun {
 
     /** Its start is over. */
     void promote() {
+        endReserve();
         if (enclosure != null && !isKilled()) {
             enclosure.promote();
             tieDaemons(); // Most are started with their app.
         }
+    }
+
+    private void endReserve() {
+        endReserve.run();
+        endReserve = () -> {};
     }
 
     @Override
@@ -385,6 +396,7 @@ final class GuardedRun implements LiveRun {
             nextLook = thread.after(pause, () -> watch(Spans.min(LONGEST_PAUSE, pause.multipliedBy(2))));
         } else if (phase == Phase.KILLED) {
             phase = Phase.GONE;
+            endReserve();
             cleanUps.forEach(Runnable::run);
             if (enclosure != null) {
                 enclosure.remove();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.runner.linux.ProcessStat;
 
 /** Holds all the processes of one run. It is frozen and thawed with every other. Any thread may use it. */
@@ -22,7 +23,10 @@ public interface Enclosure {
     /** @throws IOException with the cause, if the machine cannot enforce one of them */
     void limit(Limits limits) throws IOException;
 
-    /** It begins with a low share of the CPU, and as the first to be killed for memory, so that a start harms no app that serves. This makes it their equal. */
+    /** Gives it the share of the CPU that such a start is due. It begins as {@link Urgency#WANTED}, below the apps that serve. */
+    default void rank(Urgency urgency) {}
+
+    /** Makes it the equal of the apps that serve, for the CPU and for memory. Until then it is the first to be killed for memory. */
     void promote();
 
     /** Whether the kernel has killed one of its processes for want of memory. */

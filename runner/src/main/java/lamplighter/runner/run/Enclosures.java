@@ -16,6 +16,11 @@ public interface Enclosures {
         return List.of();
     }
 
+    /** Keeps a busy agent from starving what runs in them. Returns what ends that, which is to be run once. */
+    default Runnable reserveCpu() {
+        return () -> {};
+    }
+
     /** Kills all that an earlier incarnation has left. */
     void beginIncarnation(String incarnation);
 

@@ -1,0 +1,48 @@
+package lamplighter.runner.cgroups;
+
+import lamplighter.protocol.agent.slots.Urgency;
+
+/**
+ * Who gets a box's CPU when there is too little. Orphans have a reserve against the apps that serve, and against the agent as it relays
+ * requests. Neither loses all of its share to them (rule 14). See journal/orphans-first.md.
+ */
+final class CpuShares {
+    /** What nice -10 gives a thread or a session. */
+    private static final int RAISED_AGENT = 930;
+
+    private final Cgroup box;
+    private final int weightBesideAgent;
+    private int reserves;
+
+    /** @param appNice 0 if the agent has raised itself above its apps */
+    CpuShares(Cgroup box, int appNice) {
+        this.box = box;
+        int ofAgent = box.sibling(OwnCgroup.LEAF).cpuWeight().orElse(appNice == 0 ? RAISED_AGENT : Cgroup.USUAL_WEIGHT);
+        // The agent keeps two thirds, so that no beat waits for more than a turn on the core.
+        weightBesideAgent = Math.max(Cgroup.USUAL_WEIGHT, ofAgent / 2);
+    }
+
+    /** Of a start, beside each app that serves. Of the tools that fetch, beside all the apps together. */
+    static int weightOf(Urgency urgency) {
+        return switch (urgency) {
+            case ORPHAN -> 4 * Cgroup.USUAL_WEIGHT;
+            // Any lower, and one busy app would keep them from finishing.
+            case WANTED, PLANNED -> Cgroup.USUAL_WEIGHT / 5;
+            case STANDING -> 1;
+        };
+    }
+
+    /** Raises all the apps and tools together against the agent. Returns what ends that, which is to be run once. */
+    synchronized Runnable reserve() {
+        if (reserves++ == 0) {
+            box.setCpuWeight(weightBesideAgent);
+        }
+        return this::release;
+    }
+
+    private synchronized void release() {
+        if (--reserves == 0) {
+            box.setCpuWeight(Cgroup.USUAL_WEIGHT);
+        }
+    }
+}
