@@ -133,6 +133,44 @@ class RouterIT {
         assertThat(session.getInputStream().read()).isEqualTo(7);
     }
 
+    /** A datagram is never sent again, so it can only have waited. */
+    @Test
+    void aHeldRunsPacketsWaitThroughAFlushAndLeaveWhenItIsOpened() throws IOException {
+        Container shop = container(router());
+        DatagramSocket metrics =
+                keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
+        var packet = new DatagramPacket(new byte[8], 8);
+        shop.link().setReach(Reach.HELD);
+        keep(shop.network().inside(DatagramChannel::open)).send(ByteBuffer.allocate(3), DATABASE);
+        sh("nft flush ruleset");
+        metrics.setSoTimeout(SILENCE_MILLIS);
+        assertThatThrownBy(() -> metrics.receive(packet)).isInstanceOf(SocketTimeoutException.class);
+
+        shop.link().setReach(Reach.OPEN);
+
+        metrics.setSoTimeout(MILLIS);
+        metrics.receive(packet);
+        assertThat(packet.getLength()).isEqualTo(3);
+    }
+
+    @Test
+    void aHeldRunIsSeenToGiveUpAConnectionOrALookup() throws IOException {
+        Container shop = container(router());
+        shop.link().setReach(Reach.HELD);
+        SocketChannel connection = keep(shop.network().inside(SocketChannel::open));
+        connection.configureBlocking(false);
+        connection.connect(DATABASE);
+        DatagramChannel lookup = keep(shop.network().inside(DatagramChannel::open));
+        lookup.send(ByteBuffer.allocate(3), new InetSocketAddress(Router.NAME_SERVER, 53));
+
+        for (Closeable attempt : List.of(connection, lookup)) {
+            assertThat(shop.link().hasGivenUp()).isFalse();
+            assertThat(shop.link().hasGivenUp()).isFalse();
+            attempt.close();
+            assertThat(shop.link().hasGivenUp()).isTrue();
+        }
+    }
+
     @Test
     void aCutFreesAllThatTheRunHeldAndItsPeerIsResetThoughItWasAway() throws IOException {
         Container shop = container(router());

@@ -3,6 +3,7 @@ package lamplighter.runner.container;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import lamplighter.node.NetworkNamespace;
@@ -45,6 +46,7 @@ final class Sandbox {
     private final Bundle bundle;
     private final RunLink link;
     private List<ProcessHandle> inits = List.of();
+    private volatile CompletableFuture<Boolean> released = CompletableFuture.completedFuture(true);
 
     /** Blocks, also for as long as the apps are frozen. */
     static Sandbox make(ContainerSettings settings, Enclosures enclosures, Router router) throws IOException {
@@ -71,7 +73,7 @@ final class Sandbox {
                 "--bundle",
                 Bundle.FOLDER.toString(),
                 enclosure.name());
-        try (Pipe output = AppOutput.open(app::get, _ -> false)) {
+        try (Pipe output = AppOutput.open(app::get, () -> released.join())) {
             ProcessBuilder builder = UserNamespace.builder(NAMESPACES, command).redirectError(output.redirect());
             // The runtime's threads count against the app's limits.
             builder.environment().put("GOMAXPROCS", "1");
@@ -102,6 +104,7 @@ final class Sandbox {
         live.endWith(process);
         live.carriedBy(this::carriers);
         live.whenGone(ids::close);
+        released = live.released();
         live.networkIs(link);
     }
 

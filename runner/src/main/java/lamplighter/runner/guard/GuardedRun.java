@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.agent.slots.Urgency;
@@ -51,6 +52,9 @@ final class GuardedRun implements LiveRun {
 
     private static final Duration DAEMON_LOOK_GAP = Duration.ofSeconds(5);
 
+    /** A held run's timeouts that are shorter than this may go unseen. */
+    private static final Duration HELD_LOOK_GAP = Duration.ofMillis(200);
+
     private enum Phase {
         RUNNING,
         ASKED,
@@ -64,6 +68,7 @@ final class GuardedRun implements LiveRun {
     private final Consumer<ToAgent> agent;
     private final List<Runnable> cleanUps = new ArrayList<>();
     private final ServerProcess server = new ServerProcess();
+    private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
     private Phase phase = Phase.RUNNING;
     private Ending ending = Ending.other("stopped");
@@ -133,13 +138,44 @@ final class GuardedRun implements LiveRun {
     public void networkIs(OwnNetwork own) {
         network = own;
         setReach(reach);
+        watchWhileHeld();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> released() {
+        return released;
+    }
+
+    private void watchWhileHeld() {
+        endIfItGaveUp();
+        if (!released.isDone()) {
+            thread.after(HELD_LOOK_GAP, this::watchWhileHeld);
+        }
+    }
+
+    /** It has met a failure that a start at the right time would not have met, and might go on without its database. */
+    private void endIfItGaveUp() {
+        try {
+            if (network != null && !released.isDone() && network.hasGivenUp()) {
+                ended(Ending.interrupted("it gave up waiting for the network"));
+            }
+        } catch (IOException e) {
+            ended(Ending.interrupted("its sockets could not be listed: " + e.getMessage()));
+        }
     }
 
     void setReach(Reach next) {
+        endIfItGaveUp();
+        if (isKilled() && reach == Reach.HELD) {
+            return; // What it has queued must never leave.
+        }
         reach = next;
         try {
             if (network != null) {
                 network.setReach(next);
+            }
+            if (next != Reach.HELD) {
+                released.complete(true);
             }
         } catch (IOException e) {
             ended(Ending.interrupted("its link could not be changed: " + e.getMessage()));
@@ -374,6 +410,7 @@ final class GuardedRun implements LiveRun {
             return;
         }
         phase = Phase.KILLED;
+        released.complete(reach != Reach.HELD);
         deadline.cancel();
         ending = cause;
         if (enclosure != null) {

@@ -54,7 +54,12 @@ final class Links implements AutoCloseable {
     private static final int RTAX_MTU = 2;
     private static final int IFF_UP = 1;
     private static final int RTNH_F_ONLINK = 4;
+    private static final short NUD_NONE = 0;
     private static final short NUD_PERMANENT = 0x80;
+
+    /** The kernel neither collects such a neighbour nor counts it among the machine's. */
+    private static final byte NTF_EXT_LEARNED = 0x10;
+
     private static final byte AF_INET = 2;
     private static final byte RT_TABLE_MAIN = (byte) 254;
     private static final byte RTPROT_STATIC = 4;
@@ -121,17 +126,7 @@ final class Links implements AutoCloseable {
      */
     void route(String prefix, int bits, int index, String mac, int mtu) throws IOException {
         setUp(index);
-        byte[] neighbour = struct(12)
-                .put(AF_INET)
-                .putInt(4, index)
-                .putShort(8, NUD_PERMANENT)
-                .array();
-        kernel.order(
-                RTM_NEWNEIGH,
-                CREATE | NLM_F_REPLACE,
-                neighbour,
-                attribute(NDA_DST, bytesOf(NEXT_HOP)),
-                attribute(NDA_LLADDR, bytesOfMac(mac)));
+        setNextHop(index, mac);
         byte[] header = struct(12)
                 .put(new byte[] {AF_INET, (byte) bits, 0, 0, RT_TABLE_MAIN, RTPROT_STATIC, 0, RTN_UNICAST})
                 .putInt(RTNH_F_ONLINK)
@@ -144,6 +139,26 @@ final class Links implements AutoCloseable {
                 attribute(RTA_GATEWAY, bytesOf(NEXT_HOP)),
                 attribute(RTA_OIF, index),
                 attribute(RTA_METRICS, attribute(RTAX_MTU, mtu)));
+    }
+
+    /** Packets that have waited for it leave at once. */
+    void setNextHop(int index, String mac) throws IOException {
+        replaceNextHop(index, NUD_PERMANENT, (byte) 0, attribute(NDA_LLADDR, bytesOfMac(mac)));
+    }
+
+    /** The link's packets then wait in the kernel while it asks for the next hop's address, which nobody answers. */
+    void forgetNextHop(int index) throws IOException {
+        replaceNextHop(index, NUD_NONE, NTF_EXT_LEARNED, new byte[0]);
+    }
+
+    private void replaceNextHop(int index, short state, byte flags, byte[] mac) throws IOException {
+        byte[] neighbour = struct(12)
+                .put(AF_INET)
+                .putInt(4, index)
+                .putShort(8, state)
+                .put(10, flags)
+                .array();
+        kernel.order(RTM_NEWNEIGH, CREATE | NLM_F_REPLACE, neighbour, attribute(NDA_DST, bytesOf(NEXT_HOP)), mac);
     }
 
     /** Those of the main table, in the order in which the kernel tries them. */

@@ -71,6 +71,11 @@ public final class Router {
 
     private static final int REPAIR_GAP_SECONDS = 10;
 
+    /** After three such gaps the kernel would fail the packets of a {@linkplain Reach#HELD held} link. */
+    private static final Path ARP_GAP = Path.of("/proc/sys/net/ipv4/neigh/eth0/retrans_time_ms");
+
+    private static final String HELD_PACKETS_WAIT_MILLIS = "600000";
+
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("router").factory());
     private final SystemCall.Descriptor namespace = NetworkNamespace.create();
@@ -150,10 +155,11 @@ public final class Router {
             int outer = links.indexOf(name);
             links.route(name, 32, outer, Links.MAC, 0);
             int inner = own.indexOf("eth0");
+            NetworkNamespace.inside(inside, () -> Files.writeString(ARP_GAP, HELD_PACKETS_WAIT_MILLIS));
             own.setUp(Links.LOOPBACK);
             own.addAddress(inner, name);
             own.route("0.0.0.0", 0, inner, Links.MAC, uplink.mtu());
-            var link = new RunLink(this, links, outer, address, inside);
+            var link = new RunLink(this, links, outer, inner, address, inside);
             link.setReach(Reach.OPEN);
             all.add(link);
             return link;

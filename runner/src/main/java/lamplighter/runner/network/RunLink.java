@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.util.List;
+import lamplighter.node.NetworkNamespace;
 import lamplighter.node.SystemCall;
 import lamplighter.runner.run.Connections;
 import lamplighter.runner.run.OwnNetwork;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One container's link to the {@link Router}. Its group there says what becomes of its packets, so one message to the kernel opens or cuts it.
  * It holds the container's namespace open, for the sake of the sockets that outlast the run.
+ *
+ * <p>The group alone would hold a run by dropping its packets, and the run would then wait for its next try. So a held container is
+ * also made to forget its next hop. Its own kernel queues the packets, and sends them as soon as it is told the hop again.
  */
 public final class RunLink implements OwnNetwork {
     /** A link in no other group passes nothing. */
@@ -26,19 +30,30 @@ public final class RunLink implements OwnNetwork {
     private final Router router;
     private final Links links;
     private final int index;
+    private final int indexInside;
     private final InetAddress address;
     private final SystemCall.Descriptor namespace;
+    private final WaitingSockets waiting;
     private int group = HELD;
+    private boolean isQueueing;
     private volatile boolean isOver;
     private volatile @Nullable UnsentData sending;
     private volatile List<UnsentData.Ends> reset = List.of();
 
-    RunLink(Router router, Links links, int index, InetAddress address, SystemCall.Descriptor namespace) {
+    RunLink(
+            Router router,
+            Links links,
+            int index,
+            int indexInside,
+            InetAddress address,
+            SystemCall.Descriptor namespace) {
         this.router = router;
         this.links = links;
         this.index = index;
         this.address = address;
+        this.indexInside = indexInside;
         this.namespace = namespace;
+        waiting = new WaitingSockets(namespace);
     }
 
     /** A link that is cut stays so. */
@@ -50,6 +65,21 @@ public final class RunLink implements OwnNetwork {
                     case HELD -> HELD;
                     case SHUT -> SHUT;
                 });
+        if (isQueueing != (reach == Reach.HELD)) {
+            isQueueing = !isQueueing;
+            try (var own = NetworkNamespace.inside(namespace, Links::new)) {
+                if (isQueueing) {
+                    own.forgetNextHop(indexInside);
+                } else {
+                    own.setNextHop(indexInside, Links.MAC);
+                }
+            }
+        }
+    }
+
+    @Override
+    public boolean hasGivenUp() throws IOException {
+        return waiting.oneWasGivenUp();
     }
 
     synchronized void setGroup(int next) throws IOException {

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,15 +31,23 @@ public final class AppOutput {
 
     /** @param takes is offered each line first, on the pipe's thread, and then an empty one at the end */
     public static Pipe open(String app, Predicate<String> takes) throws IOException {
-        return open(() -> app, takes);
+        return open(() -> app, takes, () -> true);
     }
 
-    /** For a pipe that is made before its app is known. */
-    public static Pipe open(Supplier<String> app, Predicate<String> takes) throws IOException {
+    /**
+     * For a pipe that is made before its app is known.
+     *
+     * @param mayLog is asked before each line. While it blocks, the output waits in the pipe.
+     */
+    public static Pipe open(Supplier<String> app, BooleanSupplier mayLog) throws IOException {
+        return open(app, _ -> false, mayLog);
+    }
+
+    private static Pipe open(Supplier<String> app, Predicate<String> takes, BooleanSupplier mayLog) throws IOException {
         return new Pipe(output -> {
             try (output) {
                 copy(output, line -> {
-                    if (line.isEmpty() || !takes.test(line)) {
+                    if ((line.isEmpty() || !takes.test(line)) && mayLog.getAsBoolean()) {
                         LOG.log(INFO, "app " + app.get() + ": " + line);
                     }
                 });

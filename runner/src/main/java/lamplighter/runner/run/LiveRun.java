@@ -2,6 +2,7 @@ package lamplighter.runner.run;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import lamplighter.runner.linux.StopSignal;
 
@@ -20,6 +21,9 @@ public interface LiveRun {
 
     /** Before its app can execute. The network is given the run's {@link Reach}, or else the run ends. */
     void networkIs(OwnNetwork network);
+
+    /** Completes with true once it is not {@link Reach#HELD}, or with false if it ends first. Any thread may wait for it. */
+    CompletableFuture<Boolean> released();
 
     /** Whether it has been stopped, killed or ended. Look after every wait. */
     boolean isEnding();

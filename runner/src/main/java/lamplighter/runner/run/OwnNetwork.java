@@ -7,6 +7,9 @@ public interface OwnNetwork {
     /** It has taken effect when this returns. */
     void setReach(Reach reach) throws IOException;
 
+    /** Only while it is held: whether a connection or a lookup that waited at the last call has been abandoned. */
+    boolean hasGivenUp() throws IOException;
+
     /** Once, when the run is gone. */
     Connections connectionsOf(String app);
 }

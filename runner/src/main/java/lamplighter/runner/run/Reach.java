@@ -4,7 +4,7 @@ package lamplighter.runner.run;
 public enum Reach {
     /** They pass, as far as the firewall allows. */
     OPEN,
-    /** Not yet: they are dropped, so that TCP and resolvers try again. */
+    /** Not yet: they wait in the kernel, and so does its output. A run that stops waiting for an answer is ended. */
     HELD,
     /** Not at all: they are refused at once. */
     SHUT
