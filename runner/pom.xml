@@ -20,5 +20,10 @@
       <artifactId>lamplighter-node</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-keeper</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

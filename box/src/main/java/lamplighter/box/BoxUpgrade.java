@@ -225,6 +225,7 @@ final class BoxUpgrade implements Upgradable {
         still.protocol().endWith(box::retire);
         still.traffic().endWith(() -> {
             guard.retire(_ -> {});
+            guard.volumes().retire(_ -> {});
             if (launcher != null) {
                 launcher.retire();
             }
@@ -235,12 +236,15 @@ final class BoxUpgrade implements Upgradable {
         successor.listen(Note.class, note -> {
             switch (note) {
                 case Note.TookOver _ ->
-                    traffic.execute(() -> guard.retire(run -> successor.tell(new Note.AskUnharmed(run))));
+                    traffic.execute(() -> {
+                        guard.retire(run -> successor.tell(new Note.AskUnharmed(run)));
+                        guard.volumes().retire(order -> successor.tell(new Note.ForKeeper(order)));
+                    });
                 case Note.LeaseExtended(String incarnation, LocalTick until) -> box.leaseExtended(incarnation, until);
                 case Note.OfRequest(RequestNote order) ->
                     traffic.execute(() -> still.carried().obey(order));
                 case Note.FromGuard(ToAgent news) -> guard.received(news);
-                case Note.AskUnharmed _ -> {}
+                case Note.AskUnharmed _, Note.ForKeeper _ -> {}
             }
         });
     }

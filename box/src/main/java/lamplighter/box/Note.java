@@ -2,6 +2,7 @@ package lamplighter.box;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.apps.RequestNote;
+import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.runner.guard.ToAgent;
 
@@ -18,6 +19,9 @@ sealed interface Note {
 
     /** From the retired agent, for {@link GuardLink#ifUnharmed}. */
     record AskUnharmed(int run) implements Note {}
+
+    /** From the retired agent, whose replies still wait for saves. */
+    record ForKeeper(ToKeeper order) implements Note {}
 
     record FromGuard(ToAgent news) implements Note {}
 }

@@ -23,6 +23,7 @@ final class RetiredAgents implements AppGuard {
         this.guard = guard;
         this.traffic = traffic;
         guard.whenGone(news -> tellAll(new Note.FromGuard(news)));
+        guard.volumes().whenProgress(news -> tellAll(new Note.FromGuard(new ToAgent.OfKeeper(news))));
     }
 
     Carrier add(Peer retired) {
@@ -33,6 +34,8 @@ final class RetiredAgents implements AppGuard {
                 note -> traffic.execute(() -> {
                     if (note instanceof Note.OfRequest(RequestNote news)) {
                         carrier.heard(news);
+                    } else if (note instanceof Note.ForKeeper passed) {
+                        guard.volumes().send(passed.order());
                     } else if (note instanceof Note.AskUnharmed(int run)) {
                         guard.ifUnharmed(run, () -> retired.tell(new Note.FromGuard(new ToAgent.Unharmed(run))));
                     }

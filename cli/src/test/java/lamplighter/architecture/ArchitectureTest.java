@@ -49,9 +49,9 @@ class ArchitectureTest {
                 .whereLayer("transport")
                 .mayOnlyAccessLayers("protocol", "node")
                 .whereLayer("runner")
-                .mayOnlyAccessLayers("protocol", "apps", "s3", "node")
+                .mayOnlyAccessLayers("protocol", "apps", "volume", "s3", "node", "keeper")
                 .whereLayer("box")
-                .mayOnlyAccessLayers("protocol", "apps", "operator", "s3", "node", "transport", "runner")
+                .mayOnlyAccessLayers("protocol", "apps", "operator", "s3", "node", "transport", "keeper", "runner")
                 .whereLayer("edge")
                 .mayOnlyAccessLayers("protocol", "operator", "s3", "node", "transport")
                 .check(SHIPPED);

@@ -1,71 +1,105 @@
 package lamplighter.keeper;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import lamplighter.node.DurableFiles;
+import lamplighter.node.SystemCall;
 
 /**
  * How far a volume's changes have been saved, in memory that the keeper shares with the gates. So output that follows no unsaved write
- * costs two loads. All three count the same changes, and never fall. Each is raised before the app's call returns.
+ * costs a few loads. All count the same changes, and never fall. Each is raised before the app's call returns.
  *
- * <p>Nothing counts as saved before the volume is opened, nor ever again once it has ended other than by its last save.
+ * <p>Nothing counts as saved before the volume is opened, nor ever again once it has ended other than by its last save. That holds when the
+ * keeper is killed too: an app may take an unreadable file for an empty one, and say so. The volume's thread owns a robust futex here,
+ * which the kernel marks before it closes the dead keeper's mounts.
  */
-@SuppressWarnings("MustBeClosedChecker") // Its close() closes the arena.
-public final class Counters implements AutoCloseable {
+public final class Counters {
     private static final VarHandle LONG = JAVA_LONG.varHandle();
+    private static final VarHandle INT = JAVA_INT.varHandle();
     private static final long WRITTEN = 0;
     private static final long SYNCED = 8;
     private static final long SAVED = 16;
-    private static final int BYTES = 24;
+    private static final long OWNER = 24;
 
-    private final Arena arena;
+    /** A {@code struct robust_list_head}, and then its one entry. */
+    private static final long LIST = 32;
+
+    private static final long LIST_BYTES = 24;
+    private static final long ENTRY = LIST + LIST_BYTES;
+    private static final int BYTES = 64;
+    private static final int FUTEX_OWNER_DIED = 0x4000_0000;
+
+    /** They let nothing pass. */
+    public static final Counters FAILED = failed();
+
+    /** It is unmapped once it is unreachable, so a gate can never read too late. */
     private final MemorySegment memory;
 
-    private Counters(FileChannel file, FileChannel.MapMode mode, Arena arena) throws IOException {
-        this.arena = arena;
-        memory = file.map(mode, 0, BYTES, arena);
+    private Counters(MemorySegment memory) {
+        this.memory = memory;
+    }
+
+    private static Counters failed() {
+        MemorySegment memory = Arena.global().allocate(BYTES, Long.BYTES);
+        memory.set(JAVA_LONG, SAVED, -1);
+        memory.set(JAVA_INT, OWNER, FUTEX_OWNER_DIED);
+        return new Counters(memory);
     }
 
     /** For a gate, on any of its threads. */
     public static Counters map(Path path) throws IOException {
         try (var file = FileChannel.open(path)) {
-            return new Counters(file, FileChannel.MapMode.READ_ONLY, Arena.ofShared());
+            return new Counters(file.map(FileChannel.MapMode.READ_ONLY, 0, BYTES, Arena.ofAuto()));
         }
     }
 
-    /** For the calling thread alone. */
+    /** For the calling thread, which must {@link #release} them before it ends. */
     static Counters create(Path path) throws IOException {
+        Files.createDirectories(path.getParent());
         try (var file = FileChannel.open(path, Set.of(CREATE_NEW, READ, WRITE), DurableFiles.PRIVATE)) {
             // A store into a hole would be fatal if the disk were full.
             file.write(ByteBuffer.allocate(BYTES).putLong((int) SAVED, -1));
-            return new Counters(file, FileChannel.MapMode.READ_WRITE, Arena.ofConfined());
+            MemorySegment memory = file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto());
+            memory.set(JAVA_INT, OWNER, (int) SystemCall.GETTID.call());
+            memory.set(JAVA_LONG, LIST, memory.address() + ENTRY);
+            memory.set(JAVA_LONG, LIST + 8, OWNER - ENTRY);
+            memory.set(JAVA_LONG, ENTRY, memory.address() + LIST);
+            SystemCall.SET_ROBUST_LIST.call(memory.address() + LIST, LIST_BYTES);
+            return new Counters(memory);
         }
     }
 
     /** The last change that replies wait for: any but those to lazy files and to SQLite's scratch files. */
     public long written() {
-        return (long) LONG.getVolatile(memory, WRITTEN);
+        return hasOwnerDied() ? Long.MAX_VALUE : (long) LONG.getVolatile(memory, WRITTEN);
     }
 
     /** The last change that packets wait for: {@link #written} at the last {@code fsync} or {@code msync}. */
     public long synced() {
-        return (long) LONG.getVolatile(memory, SYNCED);
+        return hasOwnerDied() ? Long.MAX_VALUE : (long) LONG.getVolatile(memory, SYNCED);
     }
 
     /** The last change that is in the bucket. */
     public long saved() {
         return (long) LONG.getVolatile(memory, SAVED);
+    }
+
+    private boolean hasOwnerDied() {
+        return ((int) INT.getVolatile(memory, OWNER) & FUTEX_OWNER_DIED) != 0;
     }
 
     void setChanges(long written, long synced) {
@@ -77,8 +111,12 @@ public final class Counters implements AutoCloseable {
         LONG.setVolatile(memory, SAVED, saved);
     }
 
-    @Override
-    public void close() {
-        arena.close();
+    /** They keep their values when the thread ends. */
+    void release() {
+        try {
+            SystemCall.SET_ROBUST_LIST.call(0, LIST_BYTES);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

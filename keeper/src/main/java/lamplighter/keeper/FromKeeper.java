@@ -7,6 +7,14 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 public sealed interface FromKeeper {
     int handle();
 
+    /** Answers a ping, unless a volume's thread hangs. It is about no volume. */
+    record Alive() implements FromKeeper {
+        @Override
+        public int handle() {
+            return -1;
+        }
+    }
+
     /** The tree is in memory. This comes again if the volume was found changed before it was mounted. */
     record Loaded(int handle) implements FromKeeper {}
 

@@ -3,15 +3,14 @@ package lamplighter.keeper;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import lamplighter.keeper.bucket.Buckets;
 import lamplighter.keeper.cache.DiskCache;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.node.BootClock;
-import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.volume.VolumeId;
 import lamplighter.volume.VolumeStore;
 
@@ -22,18 +21,15 @@ public final class Keeper {
     /** Each has a thread and up to two descriptors. */
     private static final int MOST_VOLUMES = 2048;
 
-    private final Function<Scheduler, Context> bucket;
+    private final Buckets buckets;
     private final DiskCache cache;
     private final Consumer<FromKeeper> out;
     private final Map<Integer, KeptVolume> volumes = new ConcurrentHashMap<>();
     private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
 
-    /**
-     * @param bucket gives a context whose replies come on that scheduler
-     * @param out called on many threads, and must not block
-     */
-    public Keeper(Function<Scheduler, Context> bucket, DiskCache cache, Consumer<FromKeeper> out) {
-        this.bucket = bucket;
+    /** @param out called on many threads, and must not block */
+    public Keeper(Buckets buckets, DiskCache cache, Consumer<FromKeeper> out) {
+        this.buckets = buckets;
         this.cache = cache;
         this.out = out;
     }
@@ -43,6 +39,12 @@ public final class Keeper {
         switch (order) {
             case ToKeeper.Lease lease -> leaseEnd = new LocalTick(lease.untilNanos());
             case ToKeeper.Load load -> load(load);
+            case ToKeeper.Moved moved -> buckets.moveTo(moved.bucket(), moved.endpoint());
+            case ToKeeper.Ping _ -> {
+                if (volumes.values().stream().noneMatch(KeptVolume::hangs)) {
+                    out.accept(new FromKeeper.Alive());
+                }
+            }
             case ToKeeper.Erase erase ->
                 Thread.ofPlatform().daemon().name("erase").start(() -> erase(erase.volume()));
             case ToKeeper.ForVolume forVolume -> {
@@ -61,17 +63,19 @@ public final class Keeper {
                     "handle " + order.handle() + " is in use, so volume " + order.volume() + " is not loaded");
             return;
         }
+        Loop loop = null;
         try {
             if (volumes.size() >= MOST_VOLUMES) {
                 throw new IOException("the keeper has " + MOST_VOLUMES + " volumes already");
             }
             var id = new VolumeId(order.volume());
-            var loop = new Loop("volume-" + order.handle());
-            var store = new VolumeStore(bucket.apply(loop), id);
+            loop = new Loop("volume-" + order.handle());
+            var store = new VolumeStore(buckets.context(order.bucket(), loop), id);
             var volume = new KeptVolume(order, loop, store, cache.open(id), this::isLeaseRunning, this::tell);
             volumes.put(order.handle(), volume);
             volume.start();
         } catch (IOException | IllegalArgumentException e) {
+            Optional.ofNullable(loop).ifPresent(Loop::stop);
             out.accept(new FromKeeper.Ended(order.handle(), FromKeeper.Cause.FAILED, e.toString(), 0));
         }
     }

@@ -17,6 +17,7 @@ import lamplighter.node.Signals;
 import lamplighter.node.SizeConverter;
 import lamplighter.node.upgrade.Installation;
 import lamplighter.protocol.kernel.Events;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,11 +32,10 @@ public final class KeeperCommand implements Callable<Integer> {
 
     @Option(
             names = "--cache-size",
-            required = true,
             paramLabel = "SIZE",
             converter = SizeConverter.class,
-            description = "The most that the cache holds.")
-    private long cacheBytes;
+            description = "The most that the cache holds (default: a quarter of its file system).")
+    private @Nullable Long cacheBytes;
 
     @Mixin
     private BucketOptions bucket;
@@ -54,11 +54,17 @@ public final class KeeperCommand implements Callable<Integer> {
         HeapKeeper.start(Duration.ofMillis(250));
         Events events = (_, message) -> LOG.log(Level.INFO, message);
         var pipe = new MessagePipe<FromKeeper>(0, 1);
-        try (var client = new BucketClient(bucket.config())) {
-            var keeper = new Keeper(loop -> client.context(loop, events), new DiskCache(cache, cacheBytes), pipe::send);
+        try (var client = new BucketClient(bucket.config(), events)) {
+            var keeper = new Keeper(client, openCache(), pipe::send);
             pipe.open(ToKeeper.class, keeper::obey);
             pipe.broken().join();
         }
         return 0;
+    }
+
+    private DiskCache openCache() throws IOException {
+        DiskCache.makeFolder(cache);
+        return new DiskCache(
+                cache, cacheBytes != null ? cacheBytes : cache.toFile().getTotalSpace() / 4);
     }
 }

@@ -90,6 +90,10 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         });
     }
 
+    boolean hangs() {
+        return loop.hangs();
+    }
+
     /** From any thread. */
     void submit(ToKeeper.ForVolume order) {
         loop.execute(() -> {
@@ -301,7 +305,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             if (cause != Cause.CLOSED) {
                 counters.setChanges(Long.MAX_VALUE, Long.MAX_VALUE);
             }
-            counters.close();
+            counters.release();
             counters = null;
             Path.of(load.counters()).toFile().delete();
         }

@@ -19,10 +19,11 @@ public sealed interface ToKeeper {
     record Lease(long untilNanos) implements ToKeeper {}
 
     /**
+     * @param bucket its URL, or null for the cluster's own. Either way it is at the cluster's endpoint.
      * @param floor the latest mark recorded, or 0 if the volume may not exist yet
      * @param counters a file to make for its {@link Counters}, best on a tmpfs. It is there by the first answer, and is deleted at the end.
      */
-    record Load(int handle, String volume, long floor, String counters) implements ToKeeper {}
+    record Load(int handle, String volume, @Nullable String bucket, long floor, String counters) implements ToKeeper {}
 
     /** @param floor as in {@link Load}, but read after the claim */
     record Open(int handle, long generation, long floor) implements ForVolume {}
@@ -64,4 +65,9 @@ public sealed interface ToKeeper {
     record Ask(int handle) implements ForVolume {}
 
     record Erase(String volume) implements ToKeeper {}
+
+    /** The cluster's bucket for later loads. */
+    record Moved(String bucket, @Nullable String endpoint) implements ToKeeper {}
+
+    record Ping() implements ToKeeper {}
 }

@@ -37,13 +37,14 @@ class KeeperFaultsIT {
     void nothingConfirmedIsLost(@TempDir Path data) throws IOException {
         try (var store = new StoreProcess(data, "--profile=reference");
                 var collector = new ProtocolThread("collector");
-                var client = new BucketClient(StoreConfig.of(
-                        Location.parse("s3://fleet"),
-                        StoreConfig.parseEndpoint(store.endpoint),
-                        Dialect.PLAIN,
-                        System.getenv()))) {
-            collector.execute(
-                    () -> collect(new VolumeStore(client.context(collector, (_, _) -> {}), new VolumeId(VOLUME))));
+                var client = new BucketClient(
+                        StoreConfig.of(
+                                Location.parse("s3://fleet"),
+                                StoreConfig.parseEndpoint(store.endpoint),
+                                Dialect.PLAIN,
+                                System.getenv()),
+                        (_, _) -> {})) {
+            collector.execute(() -> collect(new VolumeStore(client.context(null, collector), new VolumeId(VOLUME))));
             for (int run = 0; run < RUNS; run += 3) {
                 pauseOvertakeAndKill(store, run % 2 == 0 ? "wal" : "delete");
             }

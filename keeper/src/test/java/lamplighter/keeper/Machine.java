@@ -43,7 +43,7 @@ final class Machine implements AutoCloseable {
 
     /** With a keeper in this JVM. */
     Machine(MemoryBucket bucket) throws IOException {
-        this((cache, news) -> new Keeper(bucket::context, new DiskCache(cache, 1 << 30), news)::obey);
+        this((cache, news) -> new Keeper((_, loop) -> bucket.context(loop), new DiskCache(cache, 1 << 30), news)::obey);
     }
 
     Machine(Starter starter) throws IOException {
@@ -82,7 +82,7 @@ final class Machine implements AutoCloseable {
     TestVolume load(String name, long floor) {
         var volume = new TestVolume(this, volumes.size());
         volumes.put(volume.handle, volume);
-        keeper.obey(new ToKeeper.Load(volume.handle, name, floor, volume.countersFile.toString()));
+        keeper.obey(new ToKeeper.Load(volume.handle, name, null, floor, volume.countersFile.toString()));
         return volume;
     }
 

@@ -9,6 +9,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Clock;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -24,6 +26,7 @@ import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.s3.HttpBucket;
 import lamplighter.s3.StoreConfig;
 import lamplighter.volume.VolumeId;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One client for all of a box's volumes. Heads have a thread and connections of their own, and are sent at once: a save never waits
  * behind a transfer, and leaves right after its look at the lease. Everything else takes turns in a {@link TransferQueue}.
  */
-public final class BucketClient implements AutoCloseable {
+public final class BucketClient implements Buckets, AutoCloseable {
     /** At 30 ms for each, objects of 1 MiB could then fill a link of 8 Gbit/s. */
     private static final int TRANSFERS_AT_ONCE = 32;
 
@@ -43,21 +46,39 @@ public final class BucketClient implements AutoCloseable {
         }
     }
 
+    private record Lanes(Lane heads, Lane transfers) {}
+
     private final EventLoopGroup threads =
             new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("bucket", true), NioIoHandler.newFactory());
     private final SecureRandom random = new SecureRandom();
     private final TransferQueue queue = new TransferQueue(TRANSFERS_AT_ONCE);
-    private final Lane heads;
-    private final Lane transfers;
+    private final EventLoop headsLoop = threads.next();
+    private final EventLoop transfersLoop = threads.next();
+    private final Map<BucketAddress, Lanes> lanes = new HashMap<>();
+    private final Events events;
+    private StoreConfig own;
 
-    public BucketClient(StoreConfig config) {
-        heads = new Lane(threads.next(), config);
-        transfers = new Lane(threads.next(), config);
+    public BucketClient(StoreConfig own, Events events) {
+        this.own = own;
+        this.events = events;
     }
 
-    /** For one volume, which gets a fair share of the transfers. Its replies come on that scheduler. */
-    public Context context(Scheduler scheduler, Events events) {
-        return new Context(scheduler, new Share(scheduler), random, events);
+    /** The volume gets a fair share of the transfers. */
+    @Override
+    public Context context(@Nullable String bucket, Scheduler scheduler) {
+        StoreConfig config = bucket == null ? own : at(bucket, own.bucket().endpoint());
+        Lanes its = lanes.computeIfAbsent(
+                config.bucket(), _ -> new Lanes(new Lane(headsLoop, config), new Lane(transfersLoop, config)));
+        return new Context(scheduler, new Share(its, scheduler), random, events);
+    }
+
+    @Override
+    public void moveTo(String bucket, @Nullable String endpoint) {
+        own = at(bucket, endpoint);
+    }
+
+    private StoreConfig at(String bucket, @Nullable String endpoint) {
+        return own.at(new BucketAddress(bucket, endpoint), System.getenv());
     }
 
     /** Calls that are under way get no answer. */
@@ -67,9 +88,13 @@ public final class BucketClient implements AutoCloseable {
     }
 
     private final class Share implements Bucket {
+        private final Lane heads;
+        private final Lane transfers;
         private final Executor replies;
 
-        Share(Executor replies) {
+        Share(Lanes lanes, Executor replies) {
+            heads = lanes.heads();
+            transfers = lanes.transfers();
             this.replies = replies;
         }
 

@@ -76,7 +76,7 @@ public final class DiskCache {
     }
 
     /** Only root may look inside, also after the cache was deleted while in use. */
-    static void makeFolder(Path path) throws IOException {
+    public static void makeFolder(Path path) throws IOException {
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import lamplighter.node.BootClock;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Loop implements Scheduler {
     private static final int EFD_NONBLOCK = 04000;
     private static final short POLLIN = 1;
+
+    /** Far more than the longest step takes, which is to flatten the largest index. */
+    private static final int MOST_LOOKS_AT_ONE_STEP = 30;
+
     private static final int STACK_BYTES = 256 << 10;
 
     /** A descriptor to wait for. */
@@ -69,6 +74,9 @@ public final class Loop implements Scheduler {
     /** Two of {@code struct pollfd}, the number one, and room for a number. */
     private final MemorySegment memory = Arena.ofAuto().allocate(JAVA_LONG, 4);
 
+    /** How often another thread has found this one in its present step; negative while it waits for work. */
+    private final AtomicInteger looks = new AtomicInteger();
+
     private final int bell;
     private final Thread thread;
     private Consumer<Throwable> failed = _ -> {};
@@ -103,6 +111,11 @@ public final class Loop implements Scheduler {
 
     public void watch(@Nullable Source watched) {
         source = watched;
+    }
+
+    /** Any thread may ask, about once a second. It counts questions, not time, so that a pause is not held against the loop. */
+    public boolean hangs() {
+        return looks.updateAndGet(count -> count < 0 ? count : count + 1) > MOST_LOOKS_AT_ONE_STEP;
     }
 
     public Syscalls calls() {
@@ -177,7 +190,9 @@ public final class Loop implements Scheduler {
     private void await(int millis) {
         Source watched = source;
         memory.set(JAVA_INT, 8, watched == null ? -1 : watched.descriptor());
+        looks.set(-1);
         int ready = calls.poll(memory.address(), 2, millis);
+        looks.set(0);
         if (ready < 0 && ready != -Syscalls.EINTR) {
             throw new IllegalStateException("poll failed with error " + -ready);
         }

@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ import lamplighter.runner.run.Pulse;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.sockets.StrandedSockets;
+import lamplighter.runner.volumes.Volumes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,8 @@ final class Guard {
     private final MessagePipe<ToAgent> agent;
     private final Scheduler runsThread = new ProtocolThread("runs");
     private final Pulse pulse = new Pulse(runsThread);
+    private final List<String> keeperArguments;
+    private @Nullable Volumes volumes;
     private @Nullable Fence fence;
     private @Nullable Runs runs;
     private @Nullable StrandedSockets stranded;
@@ -60,7 +65,13 @@ final class Guard {
     private boolean ending;
 
     /** Made, like all the rest, on the context's thread. */
-    Guard(Context context, String box, MessagePipe<ToAgent> agent, Consumer<BucketMove> moves) {
+    Guard(
+            Context context,
+            String box,
+            MessagePipe<ToAgent> agent,
+            Consumer<BucketMove> moves,
+            List<String> keeperArguments) {
+        this.keeperArguments = keeperArguments;
         this.moves = moves;
         this.context = context;
         this.box = box;
@@ -85,7 +96,9 @@ final class Guard {
             case ToGuard.Setup setup -> setUp(setup.runner(), setup.cgroup());
             case ToGuard.Lease lease -> follow(lease);
             case ToGuard.Lapse(boolean lapsed) -> setLapsed(lapsed);
-            case ToGuard.Start(Run run) -> withRuns(all -> all.start(run));
+            case ToGuard.Start start -> withRuns(all -> all.start(start.run()));
+            case ToGuard.StartKeeper(String launcher) -> withVolumes(all -> all.startKeeper(launcher));
+            case ToGuard.ForKeeper passed -> withVolumes(all -> all.obey(passed.order()));
             case ToGuard.Prepare look
             when Boolean.TRUE.equals(look.lookOnly()) -> withRuns(all -> all.lookForImage(look.run()));
             case ToGuard.Prepare look
@@ -99,7 +112,12 @@ final class Guard {
             case ToGuard.SetReach(int run, Reach reach) -> withRuns(all -> all.setReach(run, reach));
             case ToGuard.Cut(int run, boolean atOnce) -> withRuns(all -> all.cut(run, atOnce));
             case ToGuard.AskUnharmed(int run) -> withRuns(all -> all.askUnharmed(run));
-            case ToGuard.Moved(BucketMove move) -> moves.accept(move);
+            case ToGuard.Moved(BucketMove move) -> {
+                moves.accept(move);
+                if (move.hasBegun()) {
+                    withVolumes(all -> all.follow(move.to()));
+                }
+            }
             case ToGuard.Ping _ -> agent.send(new ToAgent.Alive(pulse.hasStopped()));
             case ToGuard.Dismiss _ -> {
                 Optional.ofNullable(fence).ifPresent(Fence::dismissed);
@@ -110,6 +128,10 @@ final class Guard {
 
     private void withRuns(Consumer<Runs> task) {
         runsThread.execute(() -> task.accept(requireNonNull(runs, "this box runs no app processes")));
+    }
+
+    private void withVolumes(Consumer<Volumes> task) {
+        Optional.ofNullable(volumes).ifPresent(task);
     }
 
     private void setUp(@Nullable RunnerSettings runner, @Nullable Cgroup cgroup) {
@@ -133,6 +155,9 @@ final class Guard {
         });
         Path data = Path.of(requireNonNullElse(runner.data(), "/dev/null"));
         stranded = cgroup != null ? StrandedSockets.watch(cgroup, data, fence::isFrozen, fence::sendsFreely) : null;
+        var arguments = new ArrayList<>(keeperArguments);
+        arguments.add("--cache=" + data.resolve("volume-cache"));
+        volumes = new Volumes(arguments, news -> agent.send(new ToAgent.OfKeeper(news)));
         Supplier<Duration> thawedTime = fence::thawedTime;
         runsThread.execute(() -> {
             runs = new Runs(runner, enclosures, stranded, runsThread, thawedTime, agent::send);
@@ -155,6 +180,7 @@ final class Guard {
         if (fence != null) {
             fence.setLapsed(lapsed);
         }
+        withVolumes(all -> all.setLapsed(lapsed));
     }
 
     private void follow(ToGuard.Lease lease) {
@@ -165,6 +191,7 @@ final class Guard {
             preparedFor = incarnation;
             OwnSeal.prepare(context, box); // Before the first thaw, since the timer would not wait for it.
         }
+        withVolumes(all -> all.leaseEnds(until));
         if (fence != null) {
             fence.leaseEnds(lease.incarnation(), until);
             if (isNew) {
@@ -183,7 +210,8 @@ final class Guard {
             afterApps.run();
         } else {
             fence.setLapsed(true);
-            withRuns(all -> all.killAll(() -> context.scheduler().execute(afterApps)));
+            withVolumes(kept -> kept.close(
+                    () -> withRuns(all -> all.killAll(() -> context.scheduler().execute(afterApps)))));
         }
     }
 

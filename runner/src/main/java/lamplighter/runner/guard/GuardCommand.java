@@ -2,6 +2,7 @@ package lamplighter.runner.guard;
 
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.LogOptions;
@@ -36,8 +37,11 @@ public final class GuardCommand implements Callable<Integer> {
         }
         log.install(skew.clock());
         Installation.keepOwnCode();
+        List<String> forKeeper = Stream.concat(bucket.arguments().stream(), log.arguments().stream())
+                .toList();
         try (var node = new Node(Role.GUARD, name, bucket.config(), skew.clock())) {
-            Guard guard = node.ask(() -> new Guard(node.context(), name, new MessagePipe<>(0, 1), node::follow))
+            Guard guard = node.ask(
+                            () -> new Guard(node.context(), name, new MessagePipe<>(0, 1), node::follow, forKeeper))
                     .join();
             return guard.finished().join() ? 0 : 1;
         }

@@ -21,6 +21,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import lamplighter.apps.AppGuard;
+import lamplighter.keeper.FromKeeper;
 import lamplighter.node.MessagePipe;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -32,6 +33,8 @@ import lamplighter.runner.run.Members;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunListener;
+import lamplighter.runner.run.VolumeMount;
+import lamplighter.runner.volumes.KeeperLink;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,7 @@ public final class GuardLink implements AppGuard {
     private final Map<Integer, Entry> runs = new ConcurrentHashMap<>();
     private final Map<Integer, Members> members = new HashMap<>();
     private final Senders senders = new Senders();
+    private final KeeperLink volumes;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private final CompletableFuture<Boolean> cleanedUp = new CompletableFuture<>();
@@ -97,7 +101,8 @@ public final class GuardLink implements AppGuard {
             GuardProcess.Saved process,
             int lastRun,
             Map<Integer, SavedRun> runs,
-            @Nullable Map<Integer, Sender> senders) {}
+            @Nullable Map<Integer, Sender> senders,
+            KeeperLink.@Nullable Saved volumes) {}
 
     /** @param questions how many the guard has yet to answer */
     record SavedRun(List<ToAgent> history, int questions) {}
@@ -111,6 +116,12 @@ public final class GuardLink implements AppGuard {
         this.command = command;
         this.runner = runner;
         this.scheduler = scheduler;
+        String data = runner == null ? "" : String.valueOf(runner.data());
+        volumes = new KeeperLink(
+                () -> guard().send(new ToGuard.StartKeeper(command.getFirst())),
+                order -> guard().send(new ToGuard.ForKeeper(order)),
+                scheduler,
+                data);
         var _ = lost.thenRun(() -> scheduler.after(TO_CLEAN_UP, () -> cleanedUp.complete(false)));
         if (runner != null) {
             Orphans.adopt(scheduler);
@@ -123,6 +134,7 @@ public final class GuardLink implements AppGuard {
         }
         if (runner != null) {
             runner.kind().boxStarts();
+            volumes.boxStarts();
         }
         guard = new GuardProcess(command, runner, scheduler);
         watch(guard());
@@ -149,7 +161,7 @@ public final class GuardLink implements AppGuard {
         runs.forEach((run, entry) -> saved.put(
                 run,
                 new SavedRun(List.copyOf(entry.history()), entry.ifUnharmed().size())));
-        return new Saved(guard().save(descriptors), lastRun, saved, senders.all());
+        return new Saved(guard().save(descriptors), lastRun, saved, senders.all(), volumes.save());
     }
 
     /** It neither reads nor writes the pipe before the scheduler's next task. */
@@ -158,6 +170,7 @@ public final class GuardLink implements AppGuard {
         guard = inherited;
         lastRun = saved.lastRun();
         Optional.ofNullable(saved.senders()).ifPresent(all -> all.forEach(senders::add));
+        Optional.ofNullable(saved.volumes()).ifPresent(volumes::restore);
         isInherited = true;
         ready.complete(null);
         scheduler.execute(() -> {
@@ -193,6 +206,11 @@ public final class GuardLink implements AppGuard {
     /** The listener hears of the end of each run, for the retired agents. */
     public void whenGone(Consumer<ToAgent> listener) {
         onGone = listener;
+    }
+
+    /** Only a guard of format 4 has a keeper. */
+    public KeeperLink volumes() {
+        return volumes;
     }
 
     public CompletableFuture<Void> ready() {
@@ -294,11 +312,16 @@ public final class GuardLink implements AppGuard {
 
     /** The listener is never called from within. */
     public void start(Run run, RunListener listener) {
+        start(run, null, listener);
+    }
+
+    /** The volume is mounted before the run has started, and the run ends if the mount does. */
+    public void start(Run run, @Nullable VolumeMount volume, RunListener listener) {
         if (run.reach() != Reach.OPEN && !guard().knowsReach()) {
             String why = "it must reach nothing outside, and this box's guard is of 0.6.1 or before; restart the box";
             scheduler.execute(() -> listener.gone(run.id(), Ending.unavailable(why)));
         } else {
-            begin(run.id(), new ToGuard.Start(run), listener);
+            begin(run.id(), new ToGuard.Start(run, volume), listener);
         }
     }
 
@@ -430,6 +453,10 @@ public final class GuardLink implements AppGuard {
                     senders.silent(run);
                     renewIfIdle();
                 }
+                case ToAgent.OfKeeper(FromKeeper news) -> {
+                    volumes.received(news);
+                    renewIfIdle();
+                }
                 case ToAgent.Gone(int run, Ending ending) -> gone(run, ending);
             }
         });
@@ -462,6 +489,7 @@ public final class GuardLink implements AppGuard {
         if (!isInherited
                 || !runs.isEmpty()
                 || !senders.all().isEmpty()
+                || volumes.isSaving()
                 || successor != null
                 || lost.isDone()
                 || !leaseRuns()) {
@@ -471,6 +499,7 @@ public final class GuardLink implements AppGuard {
         if (replaceGuard()) {
             GuardProcess next = guard();
             last.send(new ToGuard.Dismiss());
+            volumes.guardEnds(true, "its guard gave way to one of a new release");
             // They share the folder of images, so the next is set up only when the last is gone.
             var gone = new CompletableFuture<Void>();
             var _ = (runner == null ? ready : gone).thenRun(() -> watch(next));
@@ -523,6 +552,7 @@ public final class GuardLink implements AppGuard {
                             + " the box was paused or starved. Starting a new guard");
             watch(guard());
         }
+        volumes.guardEnds(!lost.isDone(), why);
         // Behind the halt that the loss has queued, or a request would get 502 before it is cut off for the next owner.
         List<Members> itsMembers = List.copyOf(members.values());
         scheduler.execute(() -> dead.kill(itsMembers, () -> {

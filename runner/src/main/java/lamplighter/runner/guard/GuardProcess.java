@@ -2,11 +2,8 @@ package lamplighter.runner.guard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -18,11 +15,10 @@ import lamplighter.node.MessagePipe;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.cgroups.BoxCgroup;
-import lamplighter.runner.linux.Linux;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.SendDeadline;
 import lamplighter.runner.linux.Signal;
-import lamplighter.runner.process.Program;
+import lamplighter.runner.process.Piped;
 import lamplighter.runner.run.Members;
 import org.jspecify.annotations.Nullable;
 
@@ -61,29 +57,15 @@ final class GuardProcess {
             @Nullable Integer format,
             @Nullable Integer sendFilter) {}
 
-    /** Starts the guard in a session of its own, out of reach of signals to the agent's group or terminal. It does nothing until {@link #open}. */
+    /** Starts the guard. It does nothing until {@link #open}. */
     GuardProcess(List<String> command, @Nullable RunnerSettings runner, Scheduler scheduler) throws IOException {
         this.scheduler = scheduler;
         cgroup = runner == null || runner.cgroup() == null ? null : BoxCgroup.make(runner.cgroup(), runner.box());
-        int[] orders = Linux.pipe();
-        int[] news = Linux.pipe();
-        var builder = new ProcessBuilder(new ArrayList<>(command))
-                .redirectInput(new File("/proc/self/fd/" + orders[0]))
-                .redirectOutput(new File("/proc/self/fd/" + news[1]))
-                .redirectError(Redirect.INHERIT);
-        builder.command().addFirst("setsid");
-        builder.environment().putAll(System.getenv()); // The JVM's copy still has the keys that Secrets has hidden.
-        // The command has the bucket's address. After a move to one with no endpoint, this would be the old one.
-        builder.environment().remove("LAMPLIGHTER_ENDPOINT");
-        try {
-            process = Program.start(builder).toHandle();
-        } finally {
-            Linux.close(orders[0]);
-            Linux.close(news[1]);
-        }
+        Piped piped = Piped.start(command);
+        process = piped.process();
         format = FORMAT;
-        input = news[0];
-        output = orders[1];
+        input = piped.input();
+        output = piped.output();
         pipe = new MessagePipe<>(input, output);
         pipe.send(new ToGuard.Setup(runner, cgroup == null ? null : cgroup.cgroup()));
     }

@@ -1,6 +1,7 @@
 package lamplighter.runner.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import lamplighter.keeper.FromKeeper;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Members;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ public sealed interface ToAgent {
 
     /** Follows {@link StillSending}: all has been delivered, or dropped. */
     record Silent(int run) implements ToAgent {}
+
+    record OfKeeper(FromKeeper news) implements ToAgent {}
 
     /** No process of the run is left. */
     record Gone(int run, Ending ending) implements ToAgent {}

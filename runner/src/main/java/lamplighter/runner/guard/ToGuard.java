@@ -1,10 +1,12 @@
 package lamplighter.runner.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
+import lamplighter.runner.run.VolumeMount;
 import org.jspecify.annotations.Nullable;
 
 /** What an agent tells its guard. A guard with runs outlasts upgrades of its agent, so this is a stored format, with the names of its classes. */
@@ -19,7 +21,12 @@ public sealed interface ToGuard {
     /** The agent's own view of its lease. Apps run only while both views allow it. */
     record Lapse(boolean lapsed) implements ToGuard {}
 
-    record Start(Run run) implements ToGuard {}
+    record Start(Run run, @Nullable VolumeMount volume) implements ToGuard {}
+
+    /** @param launcher the agent's {@code lamplighter}, for this keeper and any later one */
+    record StartKeeper(String launcher) implements ToGuard {}
+
+    record ForKeeper(ToKeeper order) implements ToGuard {}
 
     /**
      * @param imageOnly true to leave out the program of {@code --app-prepare}

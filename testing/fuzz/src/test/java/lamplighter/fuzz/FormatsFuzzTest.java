@@ -201,7 +201,7 @@ class FormatsFuzzTest {
                 SavedApp[].class,
                 List.of(Json.encode(state.path("apps"))),
                 ToGuard.class,
-                List.of(Json.encode(new ToGuard.Start(run))),
+                List.of(Json.encode(new ToGuard.Start(run, null))),
                 ToAgent.class,
                 List.of(Json.encode(new ToAgent.Started(1, "127.0.0.1:28000", new Members.OfCgroup("/run", Map.of())))),
                 Class.forName("lamplighter.node.upgrade.Message"),

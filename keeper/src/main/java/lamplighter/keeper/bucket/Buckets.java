@@ -1,0 +1,19 @@
+package lamplighter.keeper.bucket;
+
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Where volumes are stored. It is called from one thread at a time. */
+public interface Buckets {
+    /**
+     * For one volume, whose replies come on that scheduler.
+     *
+     * @param bucket its URL, or null for the cluster's own
+     * @throws IllegalArgumentException if the URL is bad
+     */
+    Context context(@Nullable String bucket, Scheduler scheduler);
+
+    /** The cluster's own bucket from now on. */
+    default void moveTo(String bucket, @Nullable String endpoint) {}
+}

@@ -1,0 +1,234 @@
+package lamplighter.runner.volumes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import lamplighter.keeper.Counters;
+import lamplighter.keeper.FromKeeper;
+import lamplighter.keeper.ToKeeper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The agent's way to the keeper, through the guard. Each handle gets exactly one {@link FromKeeper.Ended}, also when the keeper or the
+ * guard dies. All calls but {@link #counters} are on one thread, and no listener is called from within.
+ */
+public final class KeeperLink {
+    /** It is in memory, so a stalled disk holds up no reply. */
+    private static final File COUNTERS = new File("/run/lamplighter-counters");
+
+    private final Runnable startKeeper;
+    private final Consumer<ToKeeper> guard;
+    private final Executor thread;
+    private final String prefix;
+    private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+    private Consumer<FromKeeper> onProgress = _ -> {};
+    private @Nullable Consumer<ToKeeper> successor;
+    private int lastHandle;
+    private boolean isExpected;
+    private boolean isLost;
+
+    /** As an agent passes it to its successor. It is a stored format. */
+    public record Saved(int lastHandle, Map<Integer, SavedVolume> volumes) {}
+
+    /** @param unmountedAt how many changes its last run left, if they have yet to be saved; else -1 */
+    record SavedVolume(String counters, boolean isMade, long unmountedAt, long mark) {}
+
+    private static final class Entry {
+        final String file;
+        volatile Counters counters = Counters.FAILED;
+
+        @Nullable
+        Consumer<FromKeeper> listener;
+
+        boolean isMade;
+        long unmountedAt = -1;
+        long awaited = -1;
+        long mark;
+
+        Entry(String file) {
+            this.file = file;
+        }
+
+        void map() {
+            isMade = true;
+            try {
+                counters = Counters.map(Path.of(file));
+            } catch (IOException _) {
+                // The volume has ended, and word of that is on its way. If not, its gates at least stay shut.
+            }
+        }
+    }
+
+    /** @param data the box's folder, which tells it from other boxes on the machine */
+    public KeeperLink(Runnable startKeeper, Consumer<ToKeeper> guard, Executor thread, String data) {
+        this.startKeeper = startKeeper;
+        this.guard = guard;
+        this.thread = thread;
+        prefix = UUID.nameUUIDFromBytes(data.getBytes(UTF_8)) + ".";
+    }
+
+    /** In the box's first agent: deletes the counters that a crash has left. */
+    public void boxStarts() {
+        for (File left : requireNonNullElse(COUNTERS.listFiles((_, name) -> name.startsWith(prefix)), new File[0])) {
+            var _ = left.delete();
+        }
+    }
+
+    /** Has the keeper started, so that no failover waits for that. It then runs for as long as the box does. */
+    public void expect() {
+        if (!isExpected) {
+            isExpected = true;
+            startKeeper.run();
+        }
+    }
+
+    /**
+     * Returns the volume's handle.
+     *
+     * @param bucket null for the cluster's own
+     */
+    public int load(String volume, @Nullable String bucket, long floor, Consumer<FromKeeper> listener) {
+        int handle = ++lastHandle;
+        var entry = new Entry(new File(COUNTERS, prefix + UUID.randomUUID()).getPath());
+        entry.listener = listener;
+        entries.put(handle, entry);
+        if (isLost) {
+            thread.execute(() -> fail(handle, "the box has lost its guard"));
+        } else {
+            send(new ToKeeper.Load(handle, volume, bucket, floor, entry.file));
+        }
+        return handle;
+    }
+
+    /** Any order but those about the lease and about mounts, which are the guard's. */
+    public void send(ToKeeper order) {
+        if (order instanceof ToKeeper.Save(int handle, long changes) && entries.get(handle) instanceof Entry entry) {
+            entry.awaited = Math.max(entry.awaited, changes);
+        }
+        if (successor != null) {
+            successor.accept(order);
+        } else {
+            expect();
+            guard.accept(order);
+        }
+    }
+
+    /** They can be kept, and read on any thread. Before the handle's first news and after its end, this gives ones that let nothing pass. */
+    public Counters counters(int handle) {
+        return entries.get(handle) instanceof Entry entry ? entry.counters : Counters.FAILED;
+    }
+
+    public void received(FromKeeper news) {
+        Entry entry = entries.get(news.handle());
+        if (entry == null) {
+            return;
+        }
+        if (!entry.isMade) {
+            entry.map();
+        }
+        switch (news) {
+            case FromKeeper.Opened opened -> entry.mark = opened.mark();
+            case FromKeeper.Unmounted unmounted -> entry.unmountedAt = unmounted.changes();
+            case FromKeeper.Saved saved -> {
+                entry.mark = saved.mark();
+                entry.unmountedAt = saved.changes() >= entry.unmountedAt ? -1 : entry.unmountedAt;
+                entry.awaited = saved.changes() >= entry.awaited ? -1 : entry.awaited;
+                onProgress.accept(news);
+            }
+            case FromKeeper.Ended _ -> {
+                entries.remove(news.handle());
+                var _ = new File(entry.file).delete();
+                onProgress.accept(news);
+            }
+            default -> {}
+        }
+        if (entry.listener != null) {
+            entry.listener.accept(news);
+        }
+    }
+
+    /** Whether a volume still has something of a run that has ended to save. */
+    public boolean isSaving() {
+        return entries.values().stream().anyMatch(entry -> entry.unmountedAt >= 0);
+    }
+
+    /**
+     * The guard has gone or is going, and its keeper with it.
+     *
+     * @param isReplaced whether another has taken its place
+     */
+    public void guardEnds(boolean isReplaced, String why) {
+        isLost = !isReplaced;
+        List<Integer> handles = List.copyOf(entries.keySet());
+        thread.execute(() -> handles.forEach(handle -> fail(handle, why)));
+        if (isReplaced && isExpected) {
+            startKeeper.run();
+        }
+    }
+
+    private void fail(int handle, String why) {
+        if (entries.get(handle) instanceof Entry entry) {
+            received(new FromKeeper.Ended(handle, FromKeeper.Cause.FAILED, why, entry.mark));
+        }
+    }
+
+    public Saved save() {
+        var volumes = new HashMap<Integer, SavedVolume>();
+        entries.forEach((handle, entry) ->
+                volumes.put(handle, new SavedVolume(entry.file, entry.isMade, entry.unmountedAt, entry.mark)));
+        return new Saved(lastHandle, volumes);
+    }
+
+    /** A volume that has no {@linkplain #listen listener} by the thread's next task is closed. */
+    public void restore(Saved saved) {
+        lastHandle = saved.lastHandle();
+        saved.volumes().forEach((handle, volume) -> {
+            var entry = new Entry(volume.counters());
+            entry.unmountedAt = volume.unmountedAt();
+            entry.mark = volume.mark();
+            if (volume.isMade()) {
+                entry.map();
+            }
+            entries.put(handle, entry);
+        });
+        thread.execute(() -> entries.forEach((handle, entry) -> {
+            if (entry.listener == null) {
+                send(entry.mark > 0 ? new ToKeeper.Close(handle) : new ToKeeper.Abandon(handle));
+            }
+        }));
+    }
+
+    /** For a handle that was {@linkplain #restore restored}. */
+    public void listen(int handle, Consumer<FromKeeper> listener) {
+        requireNonNull(entries.get(handle)).listener = listener;
+    }
+
+    /**
+     * The guard is another agent's now, which passes on this one's orders, and its answers through {@link #received}. Call it again for
+     * each later agent, since answers may be lost in between.
+     */
+    public void retire(Consumer<ToKeeper> orders) {
+        successor = orders;
+        entries.forEach((handle, entry) -> {
+            if (entry.awaited >= 0) {
+                orders.accept(new ToKeeper.Save(handle, entry.awaited));
+            }
+        });
+    }
+
+    /** The listener hears of each save and each end, for the retired agents. */
+    public void whenProgress(Consumer<FromKeeper> listener) {
+        onProgress = listener;
+    }
+}

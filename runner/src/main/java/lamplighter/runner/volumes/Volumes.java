@@ -1,0 +1,193 @@
+package lamplighter.runner.volumes;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import lamplighter.keeper.FromKeeper;
+import lamplighter.keeper.ToKeeper;
+import lamplighter.node.ProtocolThread;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.move.BucketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The guard's end of the keeper. It starts one once the agent expects volumes, and another after each that dies. No run outlives its mount.
+ *
+ * <p>It has a thread of its own, so that a save waits for no start of a run, and no freeze waits for a fork. Any thread may call. The guard
+ * never touches a volume's files, since it would then wait for the keeper.
+ */
+public final class Volumes {
+    private static final System.Logger LOG = System.getLogger(Volumes.class.getName());
+
+    /** So that a keeper which cannot start does not take a core. An order starts one at once. */
+    private static final Duration RESTART_GAP = Duration.ofSeconds(5);
+
+    private final Scheduler thread = new ProtocolThread("volumes");
+    private final List<String> arguments;
+    private final Consumer<FromKeeper> agent;
+    private final Set<Integer> handles = new HashSet<>();
+    private final Map<Integer, Mount> mounts = new HashMap<>();
+    private @Nullable String launcher;
+    private @Nullable KeeperProcess keeper;
+    private ToKeeper.@Nullable Moved moved;
+    private LocalTick leaseEnd = LocalTick.LONG_AGO;
+    private LocalTick startedAt = LocalTick.LONG_AGO;
+    private boolean lapsed;
+    private boolean isClosed;
+
+    /** One run's mount. It hears {@link #refused}, or else {@link #mounted} and then {@link #over}, on the volumes' thread. */
+    public interface Mount {
+        void mounted();
+
+        void refused(String why);
+
+        /** Also instead of an answer, if the volume ends first. */
+        void over(String why);
+    }
+
+    /** @param arguments of {@code lamplighter keeper} */
+    public Volumes(List<String> arguments, Consumer<FromKeeper> agent) {
+        this.arguments = arguments;
+        this.agent = agent;
+    }
+
+    /** @param program the agent's {@code lamplighter}. The guard's own may have been removed since an upgrade. */
+    public void startKeeper(String program) {
+        thread.execute(() -> {
+            launcher = program;
+            start();
+        });
+    }
+
+    /** An order of the agent's. */
+    public void obey(ToKeeper order) {
+        thread.execute(() -> {
+            if (order instanceof ToKeeper.Load load) {
+                handles.add(load.handle());
+            }
+            start();
+            tell(order);
+        });
+    }
+
+    public void leaseEnds(LocalTick until) {
+        thread.execute(() -> {
+            leaseEnd = until;
+            tellLease();
+        });
+    }
+
+    public void setLapsed(boolean isLapsed) {
+        thread.execute(() -> {
+            lapsed = isLapsed;
+            tellLease();
+        });
+    }
+
+    public void follow(BucketAddress to) {
+        thread.execute(() -> {
+            moved = new ToKeeper.Moved(to.bucket(), to.endpoint());
+            tell(moved);
+        });
+    }
+
+    public void mount(ToKeeper.Mount order, Mount mount) {
+        thread.execute(() -> {
+            if (!handles.contains(order.handle())) {
+                mount.over("it has been let go");
+            } else if (mounts.putIfAbsent(order.handle(), mount) != null) {
+                mount.refused("another run has it");
+            } else {
+                tell(order);
+            }
+        });
+    }
+
+    /** Fails every call on the mount, so that a process which waits in one can die. */
+    public void unmount(int handle, Mount mount) {
+        thread.execute(() -> {
+            if (mount.equals(mounts.get(handle))) {
+                tell(new ToKeeper.Unmount(handle));
+            }
+        });
+    }
+
+    /** Kills the keeper, so that no save begins after the guard's seal, and no process of a run waits for it. */
+    public void close(Runnable killed) {
+        thread.execute(() -> {
+            isClosed = true;
+            if (keeper != null) {
+                keeper.kill();
+            }
+            killed.run();
+        });
+    }
+
+    private void start() {
+        if (keeper != null || launcher == null || isClosed) {
+            return;
+        }
+        var command = new ArrayList<>(List.of(launcher, "keeper"));
+        command.addAll(arguments);
+        startedAt = thread.now();
+        try {
+            keeper = new KeeperProcess(command, thread, this::heard, this::lost);
+            tellLease();
+            if (moved != null) {
+                tell(moved);
+            }
+        } catch (IOException e) {
+            lost("no keeper could be started: " + e.getMessage());
+        }
+    }
+
+    private void tellLease() {
+        tell(new ToKeeper.Lease((lapsed ? LocalTick.LONG_AGO : leaseEnd).nanos()));
+    }
+
+    private void tell(ToKeeper order) {
+        if (keeper != null) {
+            keeper.send(order);
+        }
+    }
+
+    private void heard(FromKeeper news) {
+        if (!handles.contains(news.handle())) {
+            return;
+        }
+        Mount mount = mounts.get(news.handle());
+        if (news instanceof FromKeeper.Ended) {
+            handles.remove(news.handle());
+        }
+        if (mount != null) {
+            switch (news) {
+                case FromKeeper.Mounted _ -> mount.mounted();
+                case FromKeeper.NotMounted no -> mounts.remove(no.handle()).refused(no.reason());
+                case FromKeeper.Unmounted _ -> mounts.remove(news.handle()).over("it was unmounted");
+                case FromKeeper.Ended end -> mounts.remove(end.handle()).over(end.reason());
+                default -> {}
+            }
+        }
+        agent.accept(news);
+    }
+
+    private void lost(String why) {
+        keeper = null;
+        if (!isClosed) {
+            LOG.log(WARNING, why + "; the apps that had a volume open are ended");
+        }
+        for (int handle : List.copyOf(handles)) {
+            heard(new FromKeeper.Ended(handle, FromKeeper.Cause.FAILED, why, 0));
+        }
+        thread.after(startedAt.plus(RESTART_GAP).since(thread.now()), this::start);
+    }
+}
