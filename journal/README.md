@@ -76,6 +76,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Keeping apps apart and below the guard](isolation.md)
 - [Containers without a script](containers.md)
 - [The kernel routes containers' traffic](routing-containers.md)
+- [Ordinary images run unchanged](ordinary-images.md)
 - [Measuring the machine, and keeping the box's own share of it](measuring-the-machine.md)
 - [An app's life in the protocol](app-life-in-the-protocol.md)
 - [An app's phases, and scheduled jobs](app-phases-and-jobs.md)

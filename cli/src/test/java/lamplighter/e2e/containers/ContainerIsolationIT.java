@@ -165,10 +165,20 @@ class ContainerIsolationIT {
     }
 
     @Test
-    void itHasNoPrivileges() {
+    void itHasNoPrivilegeThatCouldPassAGate() {
+        // Docker's, less NET_RAW.
         assertThat(in("shop", "cat /proc/self/status"))
-                .contains("Seccomp:\t2", "NoNewPrivs:\t1", "CapBnd:\t0000000000000000", "CapPrm:\t0000000000000000");
+                .contains("Seccomp:	2", "CapBnd:	00000000a80405fb", "CapPrm:	00000000a80405fb");
         assertThat(in("shop", "unshare -U true")).contains("Function not implemented");
+        assertThat(in("shop", "ip link set eth0 down")).contains("not permitted");
+        assertThat(in("shop", "ip route add 10.0.0.0/8 dev eth0")).contains("not permitted");
+        assertThat(in("shop", "ping -c 1 127.0.0.1")).contains("permission denied");
+        assertThat(in("shop", "mknod /tmp/disk b 7 0")).contains("not permitted");
+        assertThat(in("shop", "echo 1 >/proc/sys/net/ipv4/ip_forward")).contains("Read-only");
+        assertThat(in("shop", "cd /sys/fs/cgroup; cd pids; echo max >pids.max"))
+                .containsAnyOf("Read-only", "Permission denied");
+        assertThat(in("shop", "chmod 777 /dev/init")).contains("Read-only");
+        assertThat(in("shop", "chmod 600 /dev/null")).contains("not permitted");
     }
 
     @Test

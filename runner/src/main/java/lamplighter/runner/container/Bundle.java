@@ -43,7 +43,8 @@ final class Bundle {
     private static final int MOVE_MOUNT_F_EMPTY_PATH = 4;
     private static final int MS_BIND = 0x1000;
     private static final int READ_ONLY = 1;
-    private static final int NO_SETUID_OR_DEVICES = 2 | 4;
+    private static final int NO_DEVICES = 4;
+    private static final int NO_SETUID_OR_DEVICES = 2 | NO_DEVICES;
     private static final int MOUNT_ATTR_IDMAP = 0x100000;
     private static final int FOLDER_MODE = 0b111_101_101;
     private static final int FILE_MODE = 0b110_100_100;
@@ -90,7 +91,7 @@ final class Bundle {
                 MOUNT.call("layer", folder("layer"), "tmpfs", NO_SETUID_OR_DEVICES, size);
                 String layers =
                         "lowerdir=" + lower + ",upperdir=" + folder("layer/files") + ",workdir=" + folder("layer/work");
-                MOUNT.call("overlay", folder("rootfs"), "overlay", NO_SETUID_OR_DEVICES, layers);
+                MOUNT.call("overlay", folder("rootfs"), "overlay", NO_DEVICES, layers);
                 file("config.json", config);
             });
         }

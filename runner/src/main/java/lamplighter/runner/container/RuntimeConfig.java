@@ -2,6 +2,7 @@ package lamplighter.runner.container;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,16 +12,18 @@ import java.util.Map;
 import java.util.Objects;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.runner.image.Image;
+import lamplighter.runner.linux.Seccomp;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.tools.IdRange;
 
 /**
- * Writes a container's {@code config.json}. All that confines it is fixed in the resource of that name: namespaces, no
- * capabilities, and the system calls that it may make. An image or an app chooses only its command, variables, folder and user.
+ * Writes a container's {@code config.json}. All that confines it is fixed in the resource of that name: namespaces,
+ * Docker's capabilities without {@code NET_RAW}, and the system calls that it may make. An image or an app chooses only its command, variables, folder and user.
  *
  * <p>It may make the calls in {@code system-calls.txt}, {@code clone} without new namespaces, and sockets of the Unix, IPv4,
  * IPv6 and routing kinds. Any other call fails as it would on an older kernel, which libraries cope with. That is also how
- * {@code clone3}, whose flags a filter cannot see, gives way to {@code clone}.
+ * {@code clone3}, whose flags a filter cannot see, gives way to {@code clone}. An audit socket fails as on a kernel without
+ * auditing, since PAM takes any other error for a fault.
  */
 final class RuntimeConfig {
     private static final int USUAL_PORT = 8080;
@@ -30,6 +33,10 @@ final class RuntimeConfig {
 
     RuntimeConfig() throws IOException {
         fixed = Json.decode(resource("config.json"), ObjectNode.class).orElseThrow();
+        JsonNode bounding = fixed.at("/process/capabilities/bounding");
+        // Root gets them, and any other user loses them as the command begins.
+        fixed.withObject("/process/capabilities").setAll(Map.of("permitted", bounding, "effective", bounding));
+        fixed.withArray("/linux/seccomp/architectures").add(Seccomp.IS_ARM ? "SCMP_ARCH_ARM" : "SCMP_ARCH_X86");
         ObjectNode plain =
                 fixed.withArray("/linux/seccomp/syscalls").addObject().put("action", "SCMP_ACT_ALLOW");
         List.of(new String(resource("system-calls.txt"), UTF_8).split("\\s+")).forEach(plain.putArray("names")::add);

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.Signal;
+import lamplighter.runner.linux.SocketCallFilter;
 import lamplighter.runner.network.Router;
 import lamplighter.runner.network.RunLink;
 import lamplighter.runner.process.AppOutput;
@@ -77,6 +78,7 @@ final class Sandbox {
             ProcessBuilder builder = UserNamespace.builder(NAMESPACES, command).redirectError(output.redirect());
             // The runtime's threads count against the app's limits.
             builder.environment().put("GOMAXPROCS", "1");
+            SocketCallFilter.install();
             process = enclosure.spawn(builder);
         }
         UserNamespace.enter(process, ids);

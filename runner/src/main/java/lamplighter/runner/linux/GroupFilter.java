@@ -2,6 +2,10 @@ package lamplighter.runner.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static lamplighter.runner.linux.Seccomp.IS_ARM;
+import static lamplighter.runner.linux.Seccomp.answer;
+import static lamplighter.runner.linux.Seccomp.ifEqual;
+import static lamplighter.runner.linux.Seccomp.load;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -17,35 +21,19 @@ import java.util.function.IntConsumer;
  * EINTR. The others are made just after a fork, when a process has no children and no timers.
  */
 public final class GroupFilter {
-    private static final Libc SYSCALL = new Libc("syscall");
     private static final Libc PRCTL = new Libc("prctl");
     private static final Libc IOCTL = new Libc("ioctl");
 
-    private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
-    private static final int ARCHITECTURE = IS_ARM ? 0xC00000B7 : 0xC000003E;
-    private static final int SECCOMP = IS_ARM ? 277 : 317;
+    private static final int NATIVE = IS_ARM ? 0xC00000B7 : 0xC000003E;
     private static final int SETSID = IS_ARM ? 157 : 112;
     private static final int SETPGID = IS_ARM ? 154 : 109;
 
     private static final int PR_SET_NO_NEW_PRIVS = 38;
-    private static final int SET_MODE_FILTER = 1;
-
-    /** Without it, older kernels would slow the app down with their defences against speculation. */
-    private static final int FLAG_SPEC_ALLOW = 4;
-
     private static final int FLAG_NEW_LISTENER = 8;
     private static final long NOTIF_RECV = 0xC0502100L;
     private static final long NOTIF_SEND = 0xC0182101L;
     private static final int FLAG_CONTINUE = 1;
-
-    private static final int LOAD_WORD = 0x20;
-    private static final int JUMP_IF_EQUAL = 0x15;
-    private static final int RETURN = 0x06;
     private static final int RET_USER_NOTIF = 0x7fc00000;
-    private static final int RET_ALLOW = 0x7fff0000;
-
-    /** In a struct seccomp_data. */
-    private static final int FIRST_ARGUMENT = 16;
 
     // In a struct seccomp_notif, and then in a struct seccomp_notif_resp.
     private static final int NOTICE_BYTES = 80;
@@ -61,32 +49,19 @@ public final class GroupFilter {
 
     /** For good, on the calling thread and on all that it starts. Empty if it is refused, as beneath another filter with a listener. */
     public static Optional<GroupFilter> install() {
-        long[] steps = {
-            step(LOAD_WORD, 0, 0, Integer.BYTES),
-            step(JUMP_IF_EQUAL, 0, 6, ARCHITECTURE),
-            step(LOAD_WORD, 0, 0, 0),
-            step(JUMP_IF_EQUAL, 3, 0, SETSID),
-            step(JUMP_IF_EQUAL, 0, 3, SETPGID),
-            step(LOAD_WORD, 0, 0, FIRST_ARGUMENT),
-            step(JUMP_IF_EQUAL, 0, 1, 0),
-            step(RETURN, 0, 0, RET_USER_NOTIF),
-            step(RETURN, 0, 0, RET_ALLOW)
-        };
-        try (var arena = Arena.ofConfined()) {
-            MemorySegment program = arena.allocateFrom(
-                    JAVA_LONG,
-                    steps.length,
-                    arena.allocateFrom(JAVA_LONG, steps).address());
-            PRCTL.call(PR_SET_NO_NEW_PRIVS, 1);
-            int listener =
-                    SYSCALL.call(SECCOMP, SET_MODE_FILTER, FLAG_NEW_LISTENER | FLAG_SPEC_ALLOW, program.address());
-            return listener < 0 ? Optional.empty() : Optional.of(new GroupFilter(listener));
-        }
-    }
-
-    /** A struct sock_filter. The jumps count the steps to skip. */
-    private static long step(int code, int ifSo, int ifNot, int value) {
-        return code | (long) ifSo << 16 | (long) ifNot << 24 | (long) value << 32;
+        PRCTL.call(PR_SET_NO_NEW_PRIVS, 1);
+        int listener = Seccomp.install(
+                FLAG_NEW_LISTENER,
+                load(Seccomp.ARCHITECTURE),
+                ifEqual(NATIVE, 0, 6),
+                load(Seccomp.CALL),
+                ifEqual(SETSID, 3, 0),
+                ifEqual(SETPGID, 0, 3),
+                load(Seccomp.FIRST_ARGUMENT),
+                ifEqual(0, 0, 1),
+                answer(RET_USER_NOTIF),
+                answer(Seccomp.ALLOW));
+        return listener < 0 ? Optional.empty() : Optional.of(new GroupFilter(listener));
     }
 
     /** Blocks until one such call is made, and lets it go on once the callback has had the process that may come to lead a group. */
