@@ -29,6 +29,7 @@ final class DefinitionArguments {
               stop-timeout=D                   How long it may take to exit when asked.
               schedule=CRON                    When it is woken, in UTC.
               ready-path=/PATH                 It gets no visitor until this answers 2xx.
+              early-start=off                  No run begins before its box owns it.
               pools=A,B  require.LABEL=VALUE   Where it may run.
               prefer=POOL                      Where it runs while there is room.
               keep-alive=on                    The box may reuse its connections.""";

@@ -195,6 +195,10 @@ public record Definition(
         return key("ready-path");
     }
 
+    public Optional<Boolean> earlyStart() {
+        return key("early-start").map("on"::equals);
+    }
+
     public Optional<Boolean> keepAlive() {
         return key("keep-alive").map("on"::equals);
     }

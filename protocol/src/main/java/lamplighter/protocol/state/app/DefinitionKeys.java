@@ -64,7 +64,9 @@ public final class DefinitionKeys {
 
     /** Whether a change of it needs no new run. */
     public static boolean holdsAtOnce(String key) {
-        return places(key) || List.of("always-on", "schedule", "idle-timeout").contains(key);
+        return places(key)
+                || List.of("always-on", "schedule", "idle-timeout", "early-start")
+                        .contains(key);
     }
 
     /** Whether a box of format 3 would ignore it. */
@@ -135,7 +137,7 @@ public final class DefinitionKeys {
             case "idle-timeout", "job-timeout" ->
                 time -> require(Quantities.duration(time).compareTo(Duration.ZERO) > 0, "it must be above 0");
             case "stop-timeout" -> DefinitionKeys::checkStopTimeout;
-            case "always-on", "keep-alive" ->
+            case "always-on", "keep-alive", "early-start" ->
                 word -> expect(word.equals("on") || word.equals("off"), word, "on or off");
             case "schedule" -> Schedule::parse;
             case "job-tries" -> tries -> expect(TRIES.matcher(tries).matches(), tries, "a number from 1 to 100");
@@ -145,7 +147,7 @@ public final class DefinitionKeys {
             default ->
                 throw new IllegalArgumentException(
                         "there is no such key. Use image, command, port, env.NAME, secret.NAME,"
-                                + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, job-timeout, job-tries, ready-path, pools, require.LABEL, prefer or keep-alive");
+                                + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, job-timeout, job-tries, ready-path, early-start, pools, require.LABEL, prefer or keep-alive");
         };
         if (!prefix.equals(VARIABLE) && !prefix.equals(SECRET) && !key.equals("command")) {
             require(value.length() <= LONGEST_SETTING, "its value has over " + LONGEST_SETTING + " characters");

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.roster.Departure;
+import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,16 @@ public record Suspicion(
     /** Whether apps of the slot must be tried before they run freely. */
     public boolean isOpen(Roster roster, StoreTime now) {
         return chain.isRecent(now) && chain.isBeyondChance(roster);
+    }
+
+    /** Whether the app is held back, or would be a suspect if that owner were sealed now for its silence. */
+    public boolean wouldConcern(AppId app, Owner owner, Roster roster, StoreTime now) {
+        Departure gone = requireNonNullElse(
+                roster.departure(owner.incarnation()),
+                new Departure(owner.number(), owner.box(), owner.incarnation(), 0, now, Departure.SILENT, true, null));
+        return heldBack.containsKey(app)
+                || isOpen(roster, now)
+                || chain.reviewed(roster).then(gone).isBeyondChance(roster);
     }
 
     public boolean concerns(AppId app) {
