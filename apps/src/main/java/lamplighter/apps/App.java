@@ -77,7 +77,10 @@ final class App {
         }
         phase = next;
         if (last instanceof Phase.Queued) {
-            host.starts().remove(this);
+            Duration waited = host.starts().remove(this);
+            if (wants.has(Want.FAILOVER)) {
+                host.events().leftQueue(tenure.app().name(), waited);
+            }
         } else if (next instanceof Phase.Queued) {
             host.starts().add(this);
         }

@@ -6,6 +6,9 @@ import java.time.Duration;
 public interface AppEvents {
     default void woke(String app, long generation, Duration took) {}
 
+    /** Only of an orphan. */
+    default void leftQueue(String app, Duration after) {}
+
     default void fellAsleep(String app, String why) {}
 
     /** It is put to sleep, to make room. */

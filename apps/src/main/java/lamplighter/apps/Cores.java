@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
@@ -14,11 +15,16 @@ import lamplighter.protocol.kernel.time.Spans;
  * Says how many more starts and fetches the machine's cores can take. Each core gets one start that wants it, so the most
  * wanted app is ready as soon as it can be. More are let in while cores idle.
  *
+ * <p>Orphans have places of their own, so they wait for no other start, and keep none from beginning. Weights then share the CPU.
+ *
  * <p>A start or a fetch counts for less as it drags on, so one that never ends delays the others only briefly (rule 14).
  */
 final class Cores {
     /** Starts that now wait for a network may all want a core next. */
     private static final int MOST_STARTS_PER_CORE = 6;
+
+    /** A start is seen to have stopped computing only after a while. With a second one, the core does not idle meanwhile. */
+    private static final int ORPHANS_PER_CORE = 2;
 
     private static final int FETCHES_PER_BUSY_CORE = 2;
 
@@ -62,20 +68,26 @@ final class Cores {
         return () -> fetches.remove(fetch);
     }
 
-    int placesForStarts(int wanted) {
+    int placesForStarts(Urgency urgency, int wanted) {
         double counted = 0;
         double busy = 0;
         for (Start start : starts) {
-            double weight = start.isHeld() ? 0 : fading(start.ownTime(), START_COUNTS_FULLY);
+            double weight =
+                    start.isHeld() || start.urgency != urgency ? 0 : fading(start.ownTime(), START_COUNTS_FULLY);
             counted += weight;
             busy += weight * start.wantedCores();
         }
-        long places = Math.round(count() - busy);
+        long places = Math.round(count() * (urgency == Urgency.ORPHAN ? ORPHANS_PER_CORE : 1) - busy);
         if (places < wanted) {
             places = Math.max(places, idlePlaces());
         }
-        double most = Math.min(mostStarts - starts.size(), MOST_STARTS_PER_CORE * count() - counted);
+        double most = Math.min(placesInAll(), MOST_STARTS_PER_CORE * count() - counted);
         return (int) Math.max(0, Math.min((double) places, most));
+    }
+
+    /** However much the machine has free. */
+    int placesInAll() {
+        return mostStarts - starts.size();
     }
 
     /**

@@ -1,13 +1,19 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import lamplighter.protocol.agent.slots.Urgency;
+import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.Resources;
 
 /** What one {@link App} asks of its box, by which it is given its turn, its room and its place in the fleet. */
 final class Demand {
     /** In the order of starts, a visitor who waits is worth a request a second. */
     private static final int PER_MINUTE_FOR_A_VISITOR = 60;
+
+    /** What the box spends on a start, beside the app. */
+    private static final Duration LAUNCH_CPU = Duration.ofMillis(100);
 
     private final App app;
     private final Footprint footprint;
@@ -19,11 +25,20 @@ final class Demand {
         this.clock = clock;
     }
 
-    /** The greater starts first. */
-    double urgency() {
-        return app.wants.hasMadeWay()
-                ? Double.MAX_VALUE
-                : perMinute() + (double) PER_MINUTE_FOR_A_VISITOR * app.visitors.count();
+    Urgency urgency() {
+        return app.wants.has(Want.FAILOVER) ? Urgency.ORPHAN : Urgency.WANTED;
+    }
+
+    /**
+     * Among equally urgent apps, the greater starts first. Orphans come all at once, so they go by the traffic that a second of CPU
+     * brings back. A stream of other starts in that order could keep a costly one waiting for ever.
+     */
+    double worth() {
+        if (app.wants.hasMadeWay()) {
+            return Double.MAX_VALUE;
+        }
+        double traffic = perMinute() + (double) PER_MINUTE_FOR_A_VISITOR * app.visitors.count();
+        return urgency() == Urgency.ORPHAN ? traffic / Spans.seconds(startCpu().plus(LAUNCH_CPU)) : traffic;
     }
 
     Activity.Use use() {

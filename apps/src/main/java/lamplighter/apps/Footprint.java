@@ -78,6 +78,11 @@ final class Footprint {
         remembered = cost;
     }
 
+    /** @param cpu what its start took on its last owner, or zero */
+    void expectStart(Duration cpu) {
+        startCpu = cpu.isPositive() ? cpu : startCpu;
+    }
+
     void expect(int rate, LocalTick now) {
         perMinute.raiseTo(rate, now);
         usual.expect(rate, now);

@@ -30,7 +30,6 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
-import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
@@ -52,6 +51,7 @@ public final class HostedApps implements Apps {
     private final Scheduler traffic;
     private final AppGuard guard;
     private final BoxContext box;
+    private final DarkOrphans darkOrphans;
     private final Set<Carrier> earlierAgents = new HashSet<>();
     private final RecentCount refused = new RecentCount(Duration.ofSeconds(1));
 
@@ -73,6 +73,7 @@ public final class HostedApps implements Apps {
         this.guard = guard;
         traffic = host.traffic();
         box = new BoxContext(host, timeouts);
+        darkOrphans = new DarkOrphans(traffic);
         guard.whenFrozenChanges(this::tellAppsOfLease);
     }
 
@@ -221,6 +222,7 @@ public final class HostedApps implements Apps {
         all.addAll(asleep);
         surveyedAt = traffic.now();
         load = AppLoad.worthListing(all);
+        darkOrphans.surveyed(appsBySlot.values().stream().anyMatch(SlotApps::hasDarkOrphan));
         surveying = false;
         if (!appsBySlot.isEmpty()) {
             surveyLater();
@@ -284,13 +286,24 @@ public final class HostedApps implements Apps {
     }
 
     @Override
-    public void expect(AppRef app, int perMinute, Resources cost) {
-        traffic.execute(() -> box.footprintOf(app).expect(perMinute, cost, traffic.now()));
+    public void expect(AppRef app, int perMinute, Cost cost) {
+        traffic.execute(() -> {
+            box.footprintOf(app).expect(perMinute, cost.resources(), traffic.now());
+            box.footprintOf(app).expectStart(Duration.ofMillis(cost.startMillis()));
+        });
     }
 
     @Override
     public void wake(AppTenure app, Want reason, int perMinute) {
         whileOpen(app.tenure(), slotApps -> slotApps.wake(app, reason, null, perMinute));
+        if (reason == Want.FAILOVER) {
+            darkOrphans.woken();
+        }
+    }
+
+    @Override
+    public boolean hasOrphansToStart() {
+        return darkOrphans.mayBeLeft();
     }
 
     @Override

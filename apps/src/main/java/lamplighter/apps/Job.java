@@ -124,6 +124,7 @@ final class Job {
         }
         if (mayBe(next) && !hasListened()) {
             wants.remove(Want.VISITOR);
+            wants.remove(Want.FAILOVER);
             if (hasResult()) {
                 wants.remove(Want.RETURN);
             }

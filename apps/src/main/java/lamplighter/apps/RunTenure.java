@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Symptoms;
@@ -22,6 +23,7 @@ public final class RunTenure {
     private final Definition definition;
     private AppTenure.@Nullable State known;
     private long commits;
+    private volatile Urgency urgency = Urgency.WANTED;
 
     /** Hears, on any thread, what shows that the run is at work. */
     interface Signs {
@@ -68,6 +70,15 @@ public final class RunTenure {
     /** As {@link AppTenure#isRehearsal}. */
     public boolean isRehearsal() {
         return tenure.isRehearsal();
+    }
+
+    /** Of the run's start. */
+    public Urgency urgency() {
+        return urgency;
+    }
+
+    void setUrgency(Urgency ofStart) {
+        urgency = ofStart;
     }
 
     /** The version that this run is of. */

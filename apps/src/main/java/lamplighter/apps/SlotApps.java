@@ -181,6 +181,12 @@ final class SlotApps {
         });
     }
 
+    boolean hasDarkOrphan() {
+        return apps.values().stream()
+                .map(usage -> usage.app)
+                .anyMatch(app -> app.wants.has(Want.FAILOVER) && app.isWanted() && app.trouble() == null);
+    }
+
     /** A read of its state may be under way. No handover would stop the run that followed, and the next visitor would start another. */
     private void forget(AppTenure app, AppUsage usage) {
         usage.app.leave();

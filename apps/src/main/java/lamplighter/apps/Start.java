@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -15,6 +16,8 @@ final class Start {
 
     /** A kernel reports a wait only once it is over, so one sample says little. */
     private static final double SAMPLE_WEIGHT = 0.15;
+
+    final Urgency urgency;
 
     private final AppRun run;
     private final Cores cores;
@@ -33,7 +36,8 @@ final class Start {
     private boolean held;
     private boolean lapsed;
 
-    Start(AppRun run, AppHost host, Runnable overdue) {
+    Start(AppRun run, Urgency urgency, AppHost host, Runnable overdue) {
+        this.urgency = urgency;
         this.run = run;
         this.overdue = overdue;
         cores = host.starts().cores();

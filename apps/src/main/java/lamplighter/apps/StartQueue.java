@@ -1,13 +1,17 @@
 package lamplighter.apps;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -15,7 +19,8 @@ import lamplighter.protocol.state.app.Resources;
 
 /**
  * Decides when each wanted app starts, by what the machine has free and never by a timer (rule 20): a place among its
- * {@link Cores} and {@link Room} in its memory, once it has its {@linkplain AwaitedImage image}. The most wanted go first.
+ * {@link Cores} and {@link Room} in its memory, once it has its {@linkplain AwaitedImage image}. Orphans go first, and then the most
+ * wanted.
  */
 public final class StartQueue {
     private static final Duration TICK = Duration.ofMillis(10);
@@ -23,7 +28,7 @@ public final class StartQueue {
     /** Nobody knows an image's size before it has come. */
     private static final long DISK_PER_FETCH = 64L << 20;
 
-    private record Turn(App app, int rank, double urgency) {}
+    private record Turn(App app, int rank, Urgency urgency, double worth) {}
 
     private final Machine machine;
     private final Scheduler traffic;
@@ -36,6 +41,7 @@ public final class StartQueue {
     /** Others are giving way to these, so they go first. */
     private final Set<App> owedRoom = new HashSet<>();
 
+    private final Map<App, LocalTick> queuedAt = new HashMap<>();
     private final Map<App, AwaitedImage> images = new HashMap<>();
 
     private Timer nextTick = Timer.NONE;
@@ -66,14 +72,17 @@ public final class StartQueue {
 
     /** An app joins and leaves by its own step, so it is here exactly while it is {@link Phase.Queued}. */
     void add(App app) {
+        queuedAt.putIfAbsent(app, traffic.now());
         if (queued.putIfAbsent(app, LocalTick.LONG_AGO) == null && !ticking) {
             tick();
         }
     }
 
-    void remove(App app) {
+    /** Returns how long it was here. */
+    Duration remove(App app) {
         queued.remove(app);
         images.remove(app);
+        return traffic.now().since(requireNonNull(queuedAt.remove(app)));
     }
 
     /** Whether it would not fit even alone. */
@@ -112,9 +121,8 @@ public final class StartQueue {
                 .toList()
                 .forEach(App::callOffStart);
         owedRoom.retainAll(queued.keySet());
-        int places = cores.placesForStarts(queued.size());
         takingTurns = true;
-        waitsForCores = !queued.isEmpty() && (places == 0 || !takeTurns(places));
+        waitsForCores = !queued.isEmpty() && !takeTurns();
         takingTurns = false;
         ticking = !queued.isEmpty();
         if (ticking) {
@@ -139,8 +147,9 @@ public final class StartQueue {
         AwaitedImage known = images.get(app);
         AwaitedImage image = known != null && known.isOf(app.nextVersion()) ? known : app.awaitImage(this::tickAtOnce);
         images.put(app, image);
+        // The guard puts an orphan's fetch ahead of the others.
         if (image.state() != AwaitedImage.State.ABSENT
-                || !cores.mayFetch(app.nextVersion().imageSource(), 0)) {
+                || !(isOrphan(app) || cores.mayFetch(app.nextVersion().imageSource(), 0))) {
             return image;
         }
         // For the box's own image, only the guard judges the disk.
@@ -158,6 +167,10 @@ public final class StartQueue {
         return image;
     }
 
+    private static boolean isOrphan(App app) {
+        return app.demand.urgency() == Urgency.ORPHAN;
+    }
+
     private void refuse(App app, String why) {
         queued.put(app, traffic.now().plus(Room.FULL_FOR));
         app.foundNoRoom(why);
@@ -171,45 +184,65 @@ public final class StartQueue {
     }
 
     /** Returns whether every app that could start has had its turn. */
-    private boolean takeTurns(int places) {
-        LocalTick now = traffic.now();
-        // The sort is stable, so among equals the first to come goes first.
-        List<Turn> turns = queued.entrySet().stream()
-                .filter(entry -> entry.getValue().isBefore(now)
-                        && !isFetching(entry.getKey())
-                        && entry.getKey().mayStart())
-                .map(entry -> new Turn(
-                        entry.getKey(),
-                        owedRoom.contains(entry.getKey()) ? 0 : entry.getKey().failedLastTime() ? 2 : 1,
-                        entry.getKey().demand.urgency()))
-                .sorted(Comparator.comparingInt(Turn::rank).thenComparingDouble(turn -> -turn.urgency()))
-                .toList();
+    private boolean takeTurns() {
+        var places = new EnumMap<Urgency, Integer>(Urgency.class);
+        queued.keySet().forEach(app -> places.merge(app.demand.urgency(), 1, Integer::sum));
+        places.replaceAll(cores::placesForStarts);
+        if (places.equals(Map.of(Urgency.WANTED, 0))) {
+            return false;
+        }
+        List<Turn> turns = turns();
         if (turns.isEmpty()) {
             return true;
         }
         Room.Round round = room.new Round();
-        int left = places;
+        boolean hadTurns = true;
         for (Turn turn : turns) {
             App app = turn.app();
-            if (left == 0) {
-                return false;
-            }
-            AwaitedImage image = imageOf(app);
-            if (image.state() != AwaitedImage.State.AT_HAND) {
+            if (places.getOrDefault(turn.urgency(), 0) == 0 || cores.placesInAll() <= 0) {
+                hadTurns = false;
+                if (isOrphan(app)) {
+                    var _ = imageOf(app); // It comes while the others start.
+                }
                 continue;
             }
-            Room.Verdict verdict = round.admit(app, image.pinned());
-            if (verdict == Room.Verdict.NO_ROOM) {
-                refuse(app, whyNoRoomFor(app));
-            } else {
-                left--;
-            }
-            if (verdict == Room.Verdict.SOON) {
-                owedRoom.add(app);
-            } else {
-                owedRoom.remove(app);
+            AwaitedImage image = imageOf(app);
+            if (image.state() == AwaitedImage.State.AT_HAND && admit(app, image, round)) {
+                places.merge(turn.urgency(), -1, Integer::sum);
             }
         }
-        return true;
+        return hadTurns;
+    }
+
+    /** The sort is stable, so among equals the first to come goes first. */
+    private List<Turn> turns() {
+        LocalTick now = traffic.now();
+        return queued.entrySet().stream()
+                .filter(entry -> entry.getValue().isBefore(now))
+                .map(Map.Entry::getKey)
+                .filter(app -> !isFetching(app) && app.mayStart())
+                .map(app -> new Turn(
+                        app,
+                        owedRoom.contains(app) ? 0 : app.failedLastTime() ? 2 : 1,
+                        app.demand.urgency(),
+                        app.demand.worth()))
+                .sorted(Comparator.comparingInt(Turn::rank)
+                        .thenComparing(Turn::urgency)
+                        .thenComparingDouble(turn -> -turn.worth()))
+                .toList();
+    }
+
+    /** Returns whether it has taken a place, for now or for when others have given way. */
+    private boolean admit(App app, AwaitedImage image, Room.Round round) {
+        Room.Verdict verdict = round.admit(app, image.pinned());
+        if (verdict == Room.Verdict.NO_ROOM) {
+            refuse(app, whyNoRoomFor(app));
+        }
+        if (verdict == Room.Verdict.SOON) {
+            owedRoom.add(app);
+        } else {
+            owedRoom.remove(app);
+        }
+        return verdict != Room.Verdict.NO_ROOM;
     }
 }

@@ -24,6 +24,10 @@ final class Wants {
         reasons.remove(reason);
     }
 
+    boolean has(Want reason) {
+        return reasons.contains(reason);
+    }
+
     boolean isEmpty() {
         return reasons.isEmpty();
     }
@@ -45,7 +49,7 @@ final class Wants {
     /** A start has failed, or none is to be had. Only what the app's definition still asks for is tried again. */
     void startFailed(Definition definition) {
         reasons.removeIf(reason -> switch (reason) {
-            case VISITOR, RETURN -> true;
+            case VISITOR, FAILOVER, RETURN -> true;
             case SCHEDULE -> definition.schedule().isEmpty();
             case ALWAYS_ON -> !definition.alwaysOn().orElse(false);
             case DEPLOY -> false;

@@ -84,6 +84,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
      * @param isWorking whether it is an inherited job whose start is over
      */
     boolean launch(Habits habits, boolean isWorking) {
+        tenure.setUrgency(app.demand.urgency());
         run = host.starter().start(tenure, this);
         if (run == null) {
             return false;
@@ -91,7 +92,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         if (habits.keepAlive()) {
             run.reuseConnections();
         }
-        start = activity.hasBegun() || isWorking ? null : new Start(run, host, this::startIsOverdue);
+        start = activity.hasBegun() || isWorking ? null : new Start(run, tenure.urgency(), host, this::startIsOverdue);
         check = habits.readyPath() == null ? null : new ReadyCheck(run, habits.readyPath(), traffic);
         hangs = new HangDetector(run, host.hangTimeout(), traffic, this::hasCarriedReply, this::hung);
         unfinished = new UnfinishedRequests(run, traffic, app.drainTimeout(), app::isHeldUp, this::answering);

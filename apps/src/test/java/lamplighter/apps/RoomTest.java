@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.state.app.Resources;
+import lamplighter.protocol.state.beat.Cost;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,7 +111,7 @@ class RoomTest {
         var gaps = Map.of("a", 8.0, "b", 6.0, "c", 0.2, "d", 0.5, "e", 7.0);
         for (String name : List.of("a", "b", "e", "c", "d")) {
             app(name, 300).startCpu = 1;
-            box.apps.expect(box.app(name).app(), (int) (60 / gaps.get(name)), new Resources(300, 0));
+            box.apps.expect(box.app(name).app(), (int) (60 / gaps.get(name)), new Cost(300, 0, 0, 1));
             box.app(name).visitEvery(gaps.get(name));
             box.pass(30);
         }
@@ -217,7 +218,7 @@ class RoomTest {
         box.app("worker").run().tenure.keepAwake(ofMinutes(10));
         box.pass(40);
 
-        box.apps.expect(box.app("new").app(), 0, new Resources(450, 0));
+        box.apps.expect(box.app("new").app(), 0, new Cost(450, 0, 0, 1));
         app("new", 450).visit();
         box.pass(2);
 
@@ -228,7 +229,7 @@ class RoomTest {
     void costsAreMeasuredOrElseRemembered() {
         app("shop", 120).startSleep = 3;
         box.app("shop").definition = definition(1, "memory", "512MiB");
-        box.apps.expect(box.app("shop").app(), 5, new Resources(90, 40));
+        box.apps.expect(box.app("shop").app(), 5, new Cost(90, 40, 0, 1));
         box.app("shop").visit();
 
         box.pass(2);

@@ -30,6 +30,11 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     }
 
     @Override
+    public void leftQueue(String app, Duration after) {
+        LOG.log(routine, () -> "app " + app + " left the start queue after " + after.toMillis() + " ms");
+    }
+
+    @Override
     public void gaveWay(String app) {
         metrics.gaveWay();
         LOG.log(routine, () -> "app " + app + " gives way, since the box is short of room");

@@ -177,14 +177,15 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         Ports.Reservation port = free.get();
         String token = stateApi.newToken();
         Run next = newRun(
-                tenure.app(),
-                spec,
-                port.port(),
-                Map.of(
-                        "PORT", Integer.toString(port.port()),
-                        "LAMPLIGHTER_GENERATION", Long.toString(tenure.firstGeneration()),
-                        "LAMPLIGHTER_STATE_URL", stateApi.url(),
-                        "LAMPLIGHTER_STATE_TOKEN", token));
+                        tenure.app(),
+                        spec,
+                        port.port(),
+                        Map.of(
+                                "PORT", Integer.toString(port.port()),
+                                "LAMPLIGHTER_GENERATION", Long.toString(tenure.firstGeneration()),
+                                "LAMPLIGHTER_STATE_URL", stateApi.url(),
+                                "LAMPLIGHTER_STATE_TOKEN", token))
+                .withUrgency(tenure.urgency());
         guard.start(
                 tenure.isRehearsal() ? next.withReach(Reach.SHUT) : next,
                 follow(new Launched(next.id(), tenure.app().id(), port, token, Set.of()), tenure, listener));

@@ -11,9 +11,9 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
-import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
+import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.Profile;
 
@@ -147,7 +147,12 @@ public interface Apps {
     default void endNotices(int slot, boolean claimed) {}
 
     /** What its last owner said of an app that may come here. It orders preparations and starts, and reserves their memory. */
-    default void expect(AppRef app, int perMinute, Resources cost) {}
+    default void expect(AppRef app, int perMinute, Cost cost) {}
+
+    /** Whether an app that was woken for a {@linkplain Want#FAILOVER failover} may not have started yet. */
+    default boolean hasOrphansToStart() {
+        return false;
+    }
 
     /** Of every app that is awake or wanted, about a second ago. */
     default Usage usage() {

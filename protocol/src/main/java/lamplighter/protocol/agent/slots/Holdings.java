@@ -247,7 +247,8 @@ public final class Holdings {
                 hangingKeys.said(),
                 access.isProven(),
                 LoadNews.IDLE,
-                sequences());
+                sequences(),
+                preparation.hasOrphansToWake() || apps.hasOrphansToStart());
     }
 
     private @Nullable Sequences sequences() {

@@ -24,6 +24,8 @@ import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.binding.StateTree;
 import lamplighter.protocol.state.budget.Job;
 import lamplighter.protocol.state.budget.Priority;
+import lamplighter.protocol.state.cluster.Deadlines;
+import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -126,7 +128,7 @@ final class Preparation {
                     .filter(app -> app.slot() == slot)
                     .toList();
             inheritance.awake.forEach(app ->
-                    app.toPrepare().ifPresent(ref -> ownership.apps().expect(ref, app.perMinute(), app.uses())));
+                    app.toPrepare().ifPresent(ref -> ownership.apps().expect(ref, app.perMinute(), app.cost())));
             prepare(inheritance);
             wakeDue();
         });
@@ -157,10 +159,22 @@ final class Preparation {
             } else if (inheritance.awake == null || !holding.mayWake() || !ownership.leaseRunning()) {
                 return false;
             }
-            inheritance.awake.forEach(app -> wake(holding, app));
+            Want reason = isOrphaned(inheritance) ? Want.FAILOVER : Want.VISITOR;
+            inheritance.awake.forEach(app -> wake(holding, app, reason));
             ownership.apps().endNotices(holding.slot(), true);
             return true;
         });
+    }
+
+    /** Whether a dead box has left this one apps that it has yet to wake. Past the deadline they no longer count. */
+    boolean hasOrphansToWake() {
+        return bySlot.values().stream()
+                .anyMatch(one -> isOrphaned(one) && !context.elapsed(one.askedAt, Deadlines.REBOUND));
+    }
+
+    private boolean isOrphaned(Inheritance inheritance) {
+        Departure gone = ownership.roster().departure(inheritance.from.incarnation());
+        return gone != null && !gone.cause().equals(Departure.SHUT_DOWN);
     }
 
     /** The beat of a box whose incarnation has ended, which may be a successor's. Empty if it cannot be read at the first try. */
@@ -176,13 +190,13 @@ final class Preparation {
         });
     }
 
-    private void wake(Holding holding, AppLoad app) {
+    private void wake(Holding holding, AppLoad app, Want reason) {
         Routed routed = app.routed();
         AppRef ref = app.toPrepare().orElse(null);
         if (ref != null && routed != null && app.wasInUse()) {
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
-                ownership.apps().wake(tenure, Want.VISITOR, app.perMinute());
+                ownership.apps().wake(tenure, reason, app.perMinute());
             }
         }
     }

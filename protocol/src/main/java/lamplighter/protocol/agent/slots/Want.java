@@ -4,6 +4,8 @@ package lamplighter.protocol.agent.slots;
 public enum Want {
     /** Visitors are expected, as after a move. It ends with the next start, whether that works or not. */
     VISITOR,
+    /** It was in use on a box that died. It ends with the next start, whether that works or not. */
+    FAILOVER,
     /** A time of its schedule has come. It ends when a run is ready, or its job has succeeded or has no try left. */
     SCHEDULE,
     /** It ends when a run is ready, and comes back once that run is gone. */

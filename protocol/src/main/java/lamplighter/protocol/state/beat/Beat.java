@@ -79,6 +79,7 @@ public record Beat(
      * @param provesAccess whether it has lately shown that it can write bindings; only while another box cannot
      * @param news see {@link LoadNews}
      * @param sequences of the slots that it holds or has lately left. While it joins, those of its predecessor.
+     * @param recovering whether it has orphans to wake or to start. Its usage may not show them yet.
      */
     public record Load(
             int slots,
@@ -103,11 +104,27 @@ public record Beat(
             boolean provesAccess,
 
             int news,
-            @Nullable Sequences sequences) {
+            @Nullable Sequences sequences,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean recovering) {
         public static final Load NONE = new Load(0, 0, Usage.NONE, List.of());
 
         public Load(int slots, long digest, Usage usage, List<AppLoad> apps) {
-            this(slots, digest, usage, apps, Starts.NONE, List.of(), List.of(), null, null, false, LoadNews.IDLE, null);
+            this(
+                    slots,
+                    digest,
+                    usage,
+                    apps,
+                    Starts.NONE,
+                    List.of(),
+                    List.of(),
+                    null,
+                    null,
+                    false,
+                    LoadNews.IDLE,
+                    null,
+                    false);
         }
 
         /** As the roster is to have it. */
@@ -118,12 +135,36 @@ public record Beat(
 
         public Load numbered(int itsNews) {
             return new Load(
-                    slots, digest, usage, apps, starts, kept, closed, trouble, keys, provesAccess, itsNews, sequences);
+                    slots,
+                    digest,
+                    usage,
+                    apps,
+                    starts,
+                    kept,
+                    closed,
+                    trouble,
+                    keys,
+                    provesAccess,
+                    itsNews,
+                    sequences,
+                    recovering);
         }
 
         public Load with(@Nullable Sequences stated) {
             return new Load(
-                    slots, digest, usage, apps, starts, kept, closed, trouble, keys, provesAccess, news, stated);
+                    slots,
+                    digest,
+                    usage,
+                    apps,
+                    starts,
+                    kept,
+                    closed,
+                    trouble,
+                    keys,
+                    provesAccess,
+                    news,
+                    stated,
+                    recovering);
         }
 
         /** What the box's next beat says, if its size shows that it is idle. */
@@ -141,7 +182,8 @@ public record Beat(
                     null,
                     false,
                     LoadNews.IDLE,
-                    null);
+                    null,
+                    false);
         }
 
         public static long digestOf(int slot) {

@@ -116,6 +116,17 @@ public final class Loads {
         return byMember.containsKey(member.number());
     }
 
+    /**
+     * Whether its beat says all there is to know of that slot. A warden that did not see a failover begin would otherwise take an orphan that
+     * has not been claimed, or not been woken, for asleep.
+     */
+    boolean accountsFor(Member heir, int slot, Roster roster) {
+        Beat.Load load = of(heir);
+        return !load.recovering()
+                && load.sequences() != null
+                && load.sequences().under(roster.floor(), roster.slots()).containsKey(slot);
+    }
+
     boolean mayBeInUse(Member heir, int slot) {
         SlotLoad arriving = carried.get(slot);
         return !knows(heir)

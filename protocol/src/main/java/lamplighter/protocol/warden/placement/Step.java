@@ -21,6 +21,7 @@ import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.roster.Member;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** One round of moves from live boxes. Each is put to {@link Placement}, and made only on recent word from giver and taker. */
@@ -38,6 +39,7 @@ public final class Step {
     private final List<Split> splits = new ArrayList<>();
     private final Map<String, Integer> reasons = new TreeMap<>();
     private @Nullable Map<Integer, List<Integer>> slotsByHeir;
+    private @Nullable Set<Integer> standingBy;
 
     /** The moves that the bucket has room for. */
     private int movesLeft;
@@ -159,16 +161,29 @@ public final class Step {
         }
         Member taker = among.seats.get(box).member;
         Member giver = requireNonNull(placement.roster.heir(need.slot()));
-        boolean informed = knows(giver);
+        boolean forBalance = among.seats.contains(placement.seatOf(giver));
+        boolean informed =
+                knows(giver) && (!forBalance || placement.loads.accountsFor(giver, need.slot(), placement.roster));
         if (need.isAwake()) {
-            informed &= knows(taker);
+            informed &= knows(taker) && !hasOrphans(taker);
             balancer.intake(taker).take(need, informed && !placement.isIdle(need.slot()), placement.loads.now());
-            boolean forBalance = among.seats.contains(placement.seatOf(giver));
             balancer.restarts(informed && forBalance ? need.cost().apps() : 0);
         }
         // One that is not made is still counted, so that this step's plan is the next one's.
         move(need, among, box, informed ? reason : null);
         return true;
+    }
+
+    /** Whether it is starting some, or stands by for a box that has fallen silent. */
+    private boolean hasOrphans(Member member) {
+        if (standingBy == null) {
+            Roster roster = placement.roster;
+            standingBy = roster.standbysSince(Roster.EMPTY)
+                    .filter(slot -> placement.fitness.overdue().contains(roster.heirNumber(slot)))
+                    .mapToObj(roster::standbyNumber)
+                    .collect(toSet());
+        }
+        return placement.loads.of(member).recovering() || standingBy.contains(member.number());
     }
 
     /** Makes a move at once. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.Fleets;
@@ -27,6 +28,7 @@ import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.Sequences;
 import lamplighter.protocol.state.roster.SlotClass;
 
 /** Boxes that tell a {@link Balancer} the truth each second, and start what they are given one app after another. */
@@ -175,12 +177,28 @@ final class ModelFleet {
             if (all.stream().anyMatch(app -> !app.starting())) {
                 proven.add(member.number());
             }
+            var held = new TreeMap<Integer, Long>();
+            IntStream.range(0, roster.slots())
+                    .filter(slot -> roster.heirNumber(slot) == member.number())
+                    .forEach(slot -> held.put(slot, 1L));
             Starts said = starts.getOrDefault(
                     member.number(), new Starts(proven.contains(member.number()), List.of(), List.of(), List.of()));
             loads.heard(
                     member,
                     new Beat.Load(
-                            0, 0, Usage.of(all, SIZE, 0), all, said, List.of(), List.of(), null, null, false, 1, null));
+                            0,
+                            0,
+                            Usage.of(all, SIZE, 0),
+                            all,
+                            said,
+                            List.of(),
+                            List.of(),
+                            null,
+                            null,
+                            false,
+                            1,
+                            Sequences.of(roster.floor(), held),
+                            false));
         }
     }
 

@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.Queue;
 import lamplighter.apps.Machine;
 import lamplighter.apps.RunUsage;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.simulator.kernel.Timeline;
 
 /**
  * A box's cores and memory, as its kernel deals them out. A run has one thread. When there are too few cores, runs share them
- * by weight, and a start weighs little. A start takes its memory as it computes, and when none is left the largest run is killed.
+ * by weight, and a start weighs little unless it is an orphan's. A start takes its memory as it computes, and when none is left the largest run is killed.
  */
 public final class Hardware implements Machine {
     private static final double START_WEIGHT = 0.05;
+    private static final double ORPHAN_WEIGHT = 4;
     private static final double IDLE_AVERAGED_OVER = 50 * Timeline.MILLISECOND;
     private static final long OVERRUN_SEEN_WITHIN = 20 * Timeline.MILLISECOND;
 
@@ -78,8 +80,8 @@ public final class Hardware implements Machine {
     }
 
     /** @param killed hears that the kernel has killed the run for memory */
-    Share open(AppCost cost, Runnable killed) {
-        var share = new Share(cost, killed);
+    Share open(AppCost cost, Urgency urgency, Runnable killed) {
+        var share = new Share(cost, urgency == Urgency.ORPHAN ? ORPHAN_WEIGHT : START_WEIGHT, killed);
         shares.add(share);
         return share;
     }
@@ -102,12 +104,17 @@ public final class Hardware implements Machine {
 
     private void shareOut() {
         long starts = computing.stream().filter(share -> share.starting).count();
-        long serving = computing.size() - starts;
-        double forServing = Math.min(1, size.cores() / (serving + START_WEIGHT * starts));
-        double forStarts = Math.min(1, (size.cores() - serving * forServing) / Math.max(1, starts));
+        double cores = size.cores();
+        double weights = computing.stream().mapToDouble(Share::weight).sum();
         long next = starts > 0 && mayOverrun() ? OVERRUN_SEEN_WITHIN : Timeline.SECOND;
-        for (Share share : computing) {
-            share.rate = speed * (share.starting ? forStarts : forServing);
+        // What the heaviest cannot use of their shares goes to the rest.
+        for (Share share : computing.stream()
+                .sorted(Comparator.comparingDouble(Share::weight).reversed())
+                .toList()) {
+            double part = Math.min(1, cores * share.weight() / Math.max(weights, share.weight()));
+            cores -= part;
+            weights -= share.weight();
+            share.rate = speed * part;
             next = Math.min(next, (long) Math.ceil((share.jobs.element().endsAt - share.computed) / share.rate));
         }
         long due = timeline.now() + Math.max(1, next);
@@ -153,6 +160,7 @@ public final class Hardware implements Machine {
     /** One run's part of the machine. */
     final class Share {
         private final AppCost cost;
+        private final double startWeight;
         private final Runnable killed;
         private final Queue<Job> jobs = new ArrayDeque<>();
         private boolean starting = true;
@@ -161,9 +169,14 @@ public final class Hardware implements Machine {
         private double waited;
         private double asked;
 
-        private Share(AppCost cost, Runnable killed) {
+        private Share(AppCost cost, double startWeight, Runnable killed) {
             this.cost = cost;
+            this.startWeight = startWeight;
             this.killed = killed;
+        }
+
+        private double weight() {
+            return starting ? startWeight : 1;
         }
 
         /** Its jobs are done in turn. */

@@ -63,7 +63,7 @@ final class ModelRun implements AppRun {
         cost = fleet.costOf(app.app().name());
         release = Release.of(app.definition());
         idleTimeout = app.definition().idleTimeout().orElse(fleet.workload().idleTimeout());
-        share = apps.agent.machine().hardware().open(cost, this::killForMemory);
+        share = apps.agent.machine().hardware().open(cost, app.urgency(), this::killForMemory);
     }
 
     void begin() {

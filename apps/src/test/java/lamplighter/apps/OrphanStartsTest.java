@@ -1,0 +1,105 @@
+package lamplighter.apps;
+
+import static lamplighter.apps.TestBox.definition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import lamplighter.apps.TestBox.TestApp;
+import lamplighter.protocol.agent.slots.Urgency;
+import lamplighter.protocol.agent.slots.Want;
+import lamplighter.protocol.state.beat.Cost;
+import org.junit.jupiter.api.Test;
+
+/** What one core does with the apps of a dead box. */
+class OrphanStartsTest {
+    private final TestBox box = new TestBox();
+
+    @Test
+    void anOrphanWaitsForNoOtherStart() {
+        IntStream.range(0, 10).mapToObj(i -> box.app("" + i)).forEach(app -> {
+            app.startCpu = 1;
+            app.visitEvery(0.1);
+        });
+        box.pass(0.5);
+
+        TestApp shop = orphan("shop", 1, 1);
+        box.pass(0.1);
+
+        assertThat(box.started()).containsExactly("0", "shop");
+        assertThat(shop.run().tenure.urgency()).isEqualTo(Urgency.ORPHAN);
+        assertThat(box.app("0").run().tenure.urgency()).isEqualTo(Urgency.WANTED);
+    }
+
+    @Test
+    void norDoOrphansKeepASleepingNeighbourFromBeginning() {
+        IntStream.range(0, 10).forEach(i -> orphan("" + i, 600, 2));
+        box.pass(0.5);
+
+        box.app("shop").visit();
+        box.pass(0.2);
+
+        assertThat(box.app("shop").answers).containsExactly("200 from version 0");
+        assertThat(box.runs).hasSize(3);
+    }
+
+    @Test
+    void orphansGoByTheTrafficThatTheirCpuBringsBack() {
+        orphan("a", 1, 1);
+        orphan("b", 1, 1);
+        box.pass(0.1);
+        orphan("busy but costly", 100, 3);
+        orphan("quiet", 1, 0.2);
+        orphan("busy", 60, 0.2);
+
+        box.pass(10);
+
+        assertThat(box.started()).containsExactly("a", "b", "busy", "busy but costly", "quiet");
+    }
+
+    @Test
+    void anOrphansImageIsFetchedWhileItWaitsForACore() {
+        orphan("a", 600, 5);
+        orphan("b", 600, 5);
+        box.pass(0.1);
+
+        box.app("shop").definition = definition(1, "image", "absent");
+        orphan("shop", 1, 1);
+        box.pass(1);
+
+        assertThat(box.started()).containsExactly("a", "b");
+        assertThat(box.fetched).containsExactly("image of shop");
+    }
+
+    @Test
+    void theBoxSaysThatItHasOrphansFromTheirWakeUntilEachHasStartedOrFailed() {
+        box.app("broken").definition = definition(1, "image", "broken");
+        orphan("broken", 1, 100);
+        orphan("shop", 1, 5);
+        for (int tenth = 0; tenth < 50; tenth++) {
+            assertThat(box.apps.hasOrphansToStart()).isTrue();
+            box.pass(0.1);
+        }
+
+        box.pass(3);
+        assertThat(box.apps.hasOrphansToStart()).isFalse();
+    }
+
+    @Test
+    void butNotBeyondTheDeadline() {
+        box.app("shop").definition = definition(1, "image", "hung.example/shop");
+        orphan("shop", 1, 1);
+
+        box.pass(59);
+        assertThat(box.apps.hasOrphansToStart()).isTrue();
+        box.pass(2);
+        assertThat(box.apps.hasOrphansToStart()).isFalse();
+    }
+
+    private TestApp orphan(String name, int perMinute, double startCpu) {
+        TestApp app = box.app(name);
+        app.startCpu = startCpu;
+        box.apps.expect(app.app(), perMinute, new Cost(10, 0, 0, 1, Math.round(1000 * startCpu)));
+        box.apps.wake(app, Want.FAILOVER, perMinute);
+        return app;
+    }
+}
