@@ -27,7 +27,7 @@ import lamplighter.s3.StoreConfig;
 
 /** A cluster's stored objects, for tests that inspect or damage them. */
 public final class StoredObjects implements AutoCloseable {
-    static final Map<String, String> KEYS = Map.of(
+    public static final Map<String, String> KEYS = Map.of(
             "AWS_ACCESS_KEY_ID", "devkey",
             "AWS_SECRET_ACCESS_KEY", "devsecret123",
             "AWS_REGION", "us-east-1",

@@ -60,7 +60,7 @@ final class Mounting implements Backing {
         tree.setQuota(order.quota());
         tree.progress().setLazy(order.lazy().stream().map(Seeding::asBytes).toList());
         loaded.hot().newRun();
-        proceed(new Seeding(tree, order.folders(), order.user()));
+        proceed(new Seeding(tree, order.folders(), order.user(), order.ids()));
     }
 
     boolean isMounted() {

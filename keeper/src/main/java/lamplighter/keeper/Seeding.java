@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import lamplighter.keeper.fuse.Ids;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.volume.tree.Attributes;
 import lamplighter.volume.tree.Folder;
@@ -40,12 +41,12 @@ final class Seeding {
     }
 
     private record Stat(int mode, Owner owner, long modified, long size, int links, Object key) {
-        static Stat of(Path path) throws IOException {
+        static Stat of(Path path, Ids ids) throws IOException {
             Map<String, Object> all =
                     Files.readAttributes(path, "unix:mode,uid,gid,lastModifiedTime,size,nlink,fileKey", NOFOLLOW_LINKS);
             return new Stat(
                     (int) field(all, "mode"),
-                    new Owner(Math.max(0, (int) field(all, "uid")), Math.max(0, (int) field(all, "gid"))),
+                    ids.owner((int) field(all, "uid"), (int) field(all, "gid")),
                     ((FileTime) field(all, "lastModifiedTime")).to(NANOSECONDS),
                     (long) field(all, "size"),
                     (int) field(all, "nlink"),
@@ -66,10 +67,12 @@ final class Seeding {
     }
 
     private final Tree tree;
+    private final Ids ids;
     private final Deque<Step> steps = new ArrayDeque<>();
     private final Map<Object, Inode> hardLinks = new HashMap<>();
 
-    Seeding(Tree tree, List<ToKeeper.Folder> folders, Owner user) {
+    Seeding(Tree tree, List<ToKeeper.Folder> folders, Owner user, Ids ids) {
+        this.ids = ids;
         this.tree = tree;
         folders.forEach(folder -> steps.add(() -> begin(folder, user)));
     }
@@ -125,7 +128,7 @@ final class Seeding {
         if (!folder.isPlaceholder()) {
             return;
         }
-        Stat stat = Stat.of(source);
+        Stat stat = Stat.of(source, ids);
         if (stat.type() != Inode.FOLDER) {
             throw new IOException(source + " is not a folder");
         }
@@ -140,7 +143,7 @@ final class Seeding {
 
     private void copy(Path source, Folder folder) throws IOException, Refusal {
         String name = text(source.getFileName());
-        Stat stat = Stat.of(source);
+        Stat stat = Stat.of(source, ids);
         if (stat.type() == Inode.FOLDER) {
             if (childOrPlaceholder(folder, name) instanceof Folder child) {
                 fill(child, source);

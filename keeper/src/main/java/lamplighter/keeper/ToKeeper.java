@@ -48,8 +48,8 @@ public sealed interface ToKeeper {
 
     /**
      * @param path as the container sees it
-     * @param source what the image has there, if it is a folder: a path on the box with no link in it. It is copied, with its owners as they
-     *     are, only the first time that the volume has this folder.
+     * @param source what the image has there, if it is a folder: a path on the box, where its owners have the run's ids. It is copied
+     *     only the first time that the volume has this folder.
      */
     record Folder(String path, @Nullable String source) {}
 

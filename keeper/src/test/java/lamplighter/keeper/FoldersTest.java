@@ -42,8 +42,8 @@ class FoldersTest extends WithMachine {
         Path image = image("""
                 mkdir -p data/db/empty; echo seed >data/db/a; head -c 3000000 /dev/urandom >data/big
                 ln data/big data/same; ln -s /etc/passwd data/link; mkfifo data/pipe; echo x >data/café
-                chown -R 70:71 data/db; chmod 700 data/db; chmod 4755 data/big; touch -d 2001-01-01 data/big data
-                """);
+                chown -R %d:%d data/db; chmod 700 data/db; chmod 4755 data/big; touch -d 2001-01-01 data/big data
+                """.formatted(machine.sandbox.ids.first() + 70, machine.sandbox.ids.first() + 71));
         TestVolume volume = machine.open("shop");
         volume.user = new Owner(5, 6);
         var inner = new ToKeeper.Folder("/data/db", image + "/data/db");

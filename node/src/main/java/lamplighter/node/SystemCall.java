@@ -30,6 +30,7 @@ public enum SystemCall {
     MOVE_MOUNT(429, 429),
     OPEN_TREE(428, 428),
     OPENAT(257, 56),
+    OPENAT2(437, 437),
     PPOLL(271, 73),
     PRCTL(157, 167),
     READ(0, 63),
@@ -69,6 +70,7 @@ public enum SystemCall {
     /** The kernel refused. The message names the call and the reason. */
     public static final class Failure extends IOException {
         private static final long serialVersionUID = 1;
+        private static final int ENOENT = 2;
         private static final int ENOMEM = 12;
         private static final int ENFILE = 23;
         private static final int EMFILE = 24;
@@ -78,6 +80,10 @@ public enum SystemCall {
         private Failure(String message, int errno) {
             super(message);
             this.errno = errno;
+        }
+
+        public boolean isAbsent() {
+            return errno == ENOENT;
         }
 
         /** Whether the caller lacked memory or descriptors, which says nothing of what it asked for. */

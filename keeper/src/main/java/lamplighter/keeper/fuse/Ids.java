@@ -23,8 +23,8 @@ public record Ids(int first, int count) {
         return machineId - first;
     }
 
-    /** What the machine's own root makes belongs to the container's. */
-    Owner creator(int uid, int gid) {
+    /** What the machine's own root makes or owns belongs to the container's. */
+    public Owner owner(int uid, int gid) {
         return new Owner(has(uid) ? uid - first : 0, has(gid) ? gid - first : 0);
     }
 

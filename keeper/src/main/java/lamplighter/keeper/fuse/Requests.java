@@ -226,7 +226,7 @@ final class Requests {
     }
 
     private Owner creator(ByteBuffer in) {
-        return ids.creator(in.getInt(24), in.getInt(28));
+        return ids.owner(in.getInt(24), in.getInt(28));
     }
 
     /** Reads up to a zero byte, and leaves the position after it. */

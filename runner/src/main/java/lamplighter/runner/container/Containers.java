@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
@@ -161,19 +162,23 @@ final class Containers implements RunKind {
     private void launch(LiveRun live, Image image, Sandbox sandbox) {
         ContainerSpec spec = specOf(live);
         Run run = live.run();
+        List<String> folders =
+                live.volume().map(volume -> volume.wanted().folders()).orElse(List.of());
         DiskWork.Work<String> load = () -> {
-            sandbox.load(run.app(), image.root(), spec.limits(), config.of(run, spec, image));
+            sandbox.load(run.app(), image.root(), spec.limits(), config.of(run, spec, image, folders));
             return "127.0.0.1:" + RuntimeConfig.portOf(run, image) + "@" + sandbox.network();
         };
-        live.afterDisk(load, address -> {
-            // Or a quick app could ask for its state before the state API listens in its namespace.
-            live.whenReached(sandbox::run);
-            live.started(address, () -> {
-                sandbox.holdInit();
-                live.terminate(image.stopSignal());
-            });
-            live.endWhenOutOfMemory();
-        });
+        live.afterDisk(
+                load,
+                address -> sandbox.mountVolume(live, image.user(), () -> {
+                    // Or a quick app could ask for its state before the state API listens in its namespace.
+                    live.whenReached(sandbox::run);
+                    live.started(address, () -> {
+                        sandbox.holdInit();
+                        live.terminate(image.stopSignal());
+                    });
+                    live.endWhenOutOfMemory();
+                }));
     }
 
     private void tendImages() {

@@ -3,6 +3,7 @@ package lamplighter.runner.container;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +54,7 @@ final class RuntimeConfig {
         return Objects.requireNonNullElse(run.spec().port(), image.port().orElse(USUAL_PORT));
     }
 
-    byte[] of(Run run, ContainerSpec spec, Image image) throws IOException {
+    byte[] of(Run run, ContainerSpec spec, Image image, List<String> volumeFolders) throws IOException {
         List<String> command = spec.command().isEmpty() ? image.command() : spec.command();
         if (command.isEmpty()) {
             throw new IOException("the image " + spec.image() + " names no command, and none was given");
@@ -70,7 +71,21 @@ final class RuntimeConfig {
                 .put("uid", image.user().uid())
                 .put("gid", image.user().gid());
         image.user().additionalGids().forEach(user.putArray("additionalGids")::add);
-        return Json.encode(fixed.objectNode().<ObjectNode>setAll(fixed).set("process", process));
+        ArrayNode mounts = fixed.arrayNode();
+        // Outer folders first. The fixed mounts follow, so that a volume at /etc hides none of them.
+        volumeFolders.stream()
+                .sorted()
+                .forEach(folder -> mounts.addObject()
+                        .put("destination", folder)
+                        .put("type", "bind")
+                        .put("source", MountPlace.FOLDER + folder)
+                        .putArray("options")
+                        .add("bind"));
+        mounts.addAll(fixed.withArrayProperty("mounts"));
+        return Json.encode(fixed.objectNode()
+                .<ObjectNode>setAll(fixed)
+                .<ObjectNode>set("process", process)
+                .set("mounts", mounts));
     }
 
     private static Map<String, String> environment(Run run, Image image) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import lamplighter.node.NetworkNamespace;
+import lamplighter.runner.image.Image;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.Signal;
 import lamplighter.runner.linux.SocketCallFilter;
@@ -116,6 +117,20 @@ final class Sandbox {
         enclosure.limit(limits);
         // Files count as memory. With half, a full layer fails a write and does not kill the app.
         bundle.complete(image, limits.memoryBytes() / 2, config);
+    }
+
+    /** After {@link #load}. Goes on at once for a run that has none. */
+    void mountVolume(LiveRun live, Image.User user, Runnable then) {
+        live.volume()
+                .ifPresentOrElse(
+                        volume -> {
+                            var place = new MountPlace(process, ids);
+                            live.afterDisk(
+                                    () -> place.open(volume.wanted(), user),
+                                    order -> volume.mount(order, place.handOver(), then));
+                            live.whenGone(place::abandon);
+                        },
+                        then);
     }
 
     /** The container then finds its input at an end. */

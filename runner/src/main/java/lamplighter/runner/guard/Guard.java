@@ -32,6 +32,7 @@ import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Pulse;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
+import lamplighter.runner.run.VolumeMount;
 import lamplighter.runner.sockets.StrandedSockets;
 import lamplighter.runner.volumes.Volumes;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,8 @@ final class Guard {
             case ToGuard.Setup setup -> setUp(setup.runner(), setup.cgroup());
             case ToGuard.Lease lease -> follow(lease);
             case ToGuard.Lapse(boolean lapsed) -> setLapsed(lapsed);
+            case ToGuard.Start(Run run, VolumeMount volume)
+            when volume != null -> withVolumes(kept -> withRuns(all -> all.start(run, volume, kept)));
             case ToGuard.Start start -> withRuns(all -> all.start(start.run()));
             case ToGuard.StartKeeper(String launcher) -> withVolumes(all -> all.startKeeper(launcher));
             case ToGuard.ForKeeper passed -> withVolumes(all -> all.obey(passed.order()));

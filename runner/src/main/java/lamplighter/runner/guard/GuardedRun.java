@@ -28,6 +28,7 @@ import lamplighter.runner.run.Members;
 import lamplighter.runner.run.OwnNetwork;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
+import lamplighter.runner.run.RunVolume;
 import lamplighter.runner.sockets.StrandedSockets;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,8 @@ final class GuardedRun implements LiveRun {
     private @Nullable Enclosure enclosure;
     private @Nullable OwnNetwork network;
     private Reach reach;
+    private @Nullable RunVolume volume;
+    private Runnable whenKilled = () -> {};
     private @Nullable Process main;
     private @Nullable Runnable askToStop;
     private @Nullable Termination termination;
@@ -193,6 +196,20 @@ final class GuardedRun implements LiveRun {
                         && enclosure.members() instanceof Members.OfCgroup own
                 ? Optional.of(shared.connectionsOf(run, own))
                 : Optional.empty();
+    }
+
+    void setVolume(RunVolume own) {
+        volume = own;
+    }
+
+    @Override
+    public Optional<RunVolume> volume() {
+        return Optional.ofNullable(volume);
+    }
+
+    @Override
+    public void whenKilled(Runnable task) {
+        whenKilled = task;
     }
 
     @Override
@@ -413,6 +430,7 @@ final class GuardedRun implements LiveRun {
         released.complete(reach != Reach.HELD);
         deadline.cancel();
         ending = cause;
+        whenKilled.run();
         if (enclosure != null) {
             if (cause.kind() == Ending.Kind.OTHER && enclosure.ranOutOfMemory()) {
                 ending = enclosure.keptWithinMemory()

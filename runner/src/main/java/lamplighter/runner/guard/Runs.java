@@ -16,7 +16,10 @@ import lamplighter.runner.run.LiveRun;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunKind;
+import lamplighter.runner.run.VolumeMount;
 import lamplighter.runner.sockets.StrandedSockets;
+import lamplighter.runner.volumes.MountedVolume;
+import lamplighter.runner.volumes.Volumes;
 import org.jspecify.annotations.Nullable;
 
 /** The guard's runs. It starts every one itself, so none can run that it does not know of. All calls are on one thread. */
@@ -59,7 +62,21 @@ final class Runs {
 
     /** It need not wait for a lease: without one, it arrives frozen. */
     void start(Run run) {
+        start(add(run));
+    }
+
+    void start(Run run, VolumeMount volume, Volumes volumes) {
         GuardedRun live = add(run);
+        live.setVolume(new MountedVolume(volume, live, volumes, thread));
+        if (kind.givesOwnNetworks()) {
+            start(live);
+        } else {
+            live.ended(Ending.unavailable("it has a volume, and this box has no --app-runtime"));
+        }
+    }
+
+    private void start(GuardedRun live) {
+        Run run = live.run();
         if (!suits(live) || !canHave(live, run.reach())) {
             return;
         }

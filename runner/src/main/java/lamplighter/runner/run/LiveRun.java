@@ -2,6 +2,7 @@ package lamplighter.runner.run;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import lamplighter.runner.linux.StopSignal;
@@ -24,6 +25,9 @@ public interface LiveRun {
 
     /** Completes with true once it is not {@link Reach#HELD}, or with false if it ends first. Any thread may wait for it. */
     CompletableFuture<Boolean> released();
+
+    /** Empty if it is to have none. */
+    Optional<RunVolume> volume();
 
     /** Whether it has been stopped, killed or ended. Look after every wait. */
     boolean isEnding();
@@ -74,6 +78,9 @@ public interface LiveRun {
 
     /** Kills what is left of it. The first cause counts. */
     void ended(Ending ending);
+
+    /** Runs the task as its processes are killed. Only for a run that is not ending. */
+    void whenKilled(Runnable task);
 
     /** Runs the task once nothing of the run can run again, and before the agent is told. */
     void whenGone(Runnable cleanUp);

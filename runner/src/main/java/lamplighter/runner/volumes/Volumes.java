@@ -4,12 +4,12 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.keeper.ToKeeper;
@@ -34,8 +34,13 @@ public final class Volumes {
     private final Scheduler thread = new ProtocolThread("volumes");
     private final List<String> arguments;
     private final Consumer<FromKeeper> agent;
-    private final Set<Integer> handles = new HashSet<>();
-    private final Map<Integer, Mount> mounts = new HashMap<>();
+
+    /** For each handle that has not ended, the mounts that the keeper has yet to have its last word on, in order. */
+    private final Map<Integer, Deque<Mount>> mounts = new HashMap<>();
+
+    /** For each handle, the mount that has not been told to end. Earlier ones may still await their answers. */
+    private final Map<Integer, Mount> current = new HashMap<>();
+
     private @Nullable String launcher;
     private @Nullable KeeperProcess keeper;
     private ToKeeper.@Nullable Moved moved;
@@ -44,14 +49,14 @@ public final class Volumes {
     private boolean lapsed;
     private boolean isClosed;
 
-    /** One run's mount. It hears {@link #refused}, or else {@link #mounted} and then {@link #over}, on the volumes' thread. */
+    /** One run's mount. It hears {@link #mounted} or {@link #refused}, on the volumes' thread. */
     public interface Mount {
         void mounted();
 
         void refused(String why);
 
-        /** Also instead of an answer, if the volume ends first. */
-        void over(String why);
+        /** The volume has ended, before that answer or while it was mounted. */
+        void ended(String why);
     }
 
     /** @param arguments of {@code lamplighter keeper} */
@@ -72,7 +77,7 @@ public final class Volumes {
     public void obey(ToKeeper order) {
         thread.execute(() -> {
             if (order instanceof ToKeeper.Load load) {
-                handles.add(load.handle());
+                mounts.put(load.handle(), new ArrayDeque<>());
             }
             start();
             tell(order);
@@ -102,11 +107,13 @@ public final class Volumes {
 
     public void mount(ToKeeper.Mount order, Mount mount) {
         thread.execute(() -> {
-            if (!handles.contains(order.handle())) {
-                mount.over("it has been let go");
-            } else if (mounts.putIfAbsent(order.handle(), mount) != null) {
+            Deque<Mount> its = mounts.get(order.handle());
+            if (its == null) {
+                mount.ended("it has been let go");
+            } else if (current.putIfAbsent(order.handle(), mount) != null) {
                 mount.refused("another run has it");
             } else {
+                its.add(mount);
                 tell(order);
             }
         });
@@ -115,7 +122,7 @@ public final class Volumes {
     /** Fails every call on the mount, so that a process which waits in one can die. */
     public void unmount(int handle, Mount mount) {
         thread.execute(() -> {
-            if (mount.equals(mounts.get(handle))) {
+            if (current.remove(handle, mount)) {
                 tell(new ToKeeper.Unmount(handle));
             }
         });
@@ -161,21 +168,21 @@ public final class Volumes {
     }
 
     private void heard(FromKeeper news) {
-        if (!handles.contains(news.handle())) {
+        Deque<Mount> its = mounts.get(news.handle());
+        if (its == null) {
             return;
         }
-        Mount mount = mounts.get(news.handle());
-        if (news instanceof FromKeeper.Ended) {
-            handles.remove(news.handle());
-        }
-        if (mount != null) {
-            switch (news) {
-                case FromKeeper.Mounted _ -> mount.mounted();
-                case FromKeeper.NotMounted no -> mounts.remove(no.handle()).refused(no.reason());
-                case FromKeeper.Unmounted _ -> mounts.remove(news.handle()).over("it was unmounted");
-                case FromKeeper.Ended end -> mounts.remove(end.handle()).over(end.reason());
-                default -> {}
+        switch (news) {
+            case FromKeeper.Mounted _ -> its.element().mounted();
+            case FromKeeper.NotMounted no -> its.remove().refused(no.reason());
+            // Unasked, that means that the run's last process has gone. How it ended is for its exit to say.
+            case FromKeeper.Unmounted _ -> its.remove();
+            case FromKeeper.Ended end -> {
+                mounts.remove(end.handle());
+                current.remove(end.handle());
+                its.forEach(mount -> mount.ended(end.reason()));
             }
+            default -> {}
         }
         agent.accept(news);
     }
@@ -185,7 +192,7 @@ public final class Volumes {
         if (!isClosed) {
             LOG.log(WARNING, why + "; the apps that had a volume open are ended");
         }
-        for (int handle : List.copyOf(handles)) {
+        for (int handle : List.copyOf(mounts.keySet())) {
             heard(new FromKeeper.Ended(handle, FromKeeper.Cause.FAILED, why, 0));
         }
         thread.after(startedAt.plus(RESTART_GAP).since(thread.now()), this::start);

@@ -10,6 +10,11 @@ public record Quota(long bytes, int files) {
     /** Beyond these, packs or inodes could outnumber what an index can name. */
     public static final Quota MOST = new Quota(256L << 30, 2_000_000);
 
+    /** The keeper holds every file's name in memory, so their number has a bound too. */
+    public static Quota of(long bytes) {
+        return new Quota(bytes, Math.clamp(bytes / (32 << 10), 100_000, 1_000_000));
+    }
+
     public boolean isWithin(Quota other) {
         return bytes <= other.bytes && files <= other.files;
     }

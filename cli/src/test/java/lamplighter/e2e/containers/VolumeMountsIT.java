@@ -1,0 +1,135 @@
+package lamplighter.e2e.containers;
+
+import static lamplighter.e2e.Cluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import lamplighter.e2e.Daemon;
+import lamplighter.keeper.Counters;
+import lamplighter.keeper.FromKeeper;
+import lamplighter.runner.run.Ending;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The guard's part in volumes: it starts the keeper, mounts for each run, and stays in charge whatever the keeper does. */
+class VolumeMountsIT {
+    private VolumeBox box;
+
+    @BeforeEach
+    void start(@TempDir Path dir) throws IOException {
+        box = new VolumeBox(dir);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        box.close();
+    }
+
+    @Test
+    void foldersBeginAsTheImageHasThemAndKeepTheirOwnersInEveryLaterContainer() throws IOException {
+        TestImages.sh("""
+                cd $1; umask 22; mkdir -p srv/db var etc; echo seed >srv/db/a; chown -R 70:71 srv/db; chmod 700 srv/db
+                ln -s /srv var/lib; ln -s /root out; echo app:x:1000:1000::/:/bin/sh >etc/passwd; echo app:x:1000: >etc/group
+                """, box.image);
+        assertThat(box.keeper()).as("a box that needs no keeper has none").isEmpty();
+        String[] folders = {"/var/lib/db", "/new/inner", "/new", "/out"};
+        VolumeBox.Volume volume = box.open("shop");
+        VolumeBox.Container first = volume.start(folders);
+
+        assertThat(first.sh("stat -c '%u:%g %a' /var/lib/db /var/lib/db/a; cat /var/lib/db/a; ls -A /out/"))
+                .isEqualTo("70:71 700\n70:71 644\nseed");
+        assertThat(first.sh("""
+                rm /var/lib/db/a; echo lost >/elsewhere; chown app:app /new/inner
+                su app -c 'echo kept >/new/inner/b; touch /new/c'""")).isEqualTo("touch: /new/c: Permission denied");
+        first.kill();
+        volume.close();
+        box.loseCache();
+
+        assertThat(box.open("shop")
+                        .start(folders)
+                        .sh("ls /var/lib/db; test -e /elsewhere || stat -c %u:%g /new/inner/b; cat /new/inner/b"))
+                .isEqualTo("1000:1000\nkept");
+    }
+
+    @Test
+    void aRefusedMountEndsTheRunAndLeavesTheVolumeUsable() throws IOException {
+        TestImages.sh("mkdir $1/data; head -c 3000000 /dev/zero >$1/data/big", box.image);
+        VolumeBox.Volume volume = box.open("shop");
+        volume.quotaBytes = 1 << 20;
+
+        Ending ending = volume.start("/data").end();
+
+        assertThat(ending.kind()).isEqualTo(Ending.Kind.UNAVAILABLE);
+        assertThat(ending.why()).contains("does not fit its quota");
+        assertThat(volume.start("/bin/sh").end().why()).contains("cannot have a volume at /bin/sh");
+        volume.quotaBytes = 8 << 20;
+        assertThat(volume.start("/data").sh("wc -c </data/big")).isEqualTo("3000000");
+    }
+
+    @Test
+    void aKeeperThatDiesOrHangsEndsItsRunsAndAnotherTakesOver() throws IOException {
+        for (String signal : List.of("KILL", "STOP")) {
+            VolumeBox.Volume volume = box.open("shop");
+            VolumeBox.Container container = volume.start("/data");
+            container.sh("echo " + signal + " >>/data/log");
+            volume.gate();
+            Counters counters = volume.counters();
+
+            Daemon.signal(signal, List.of(box.keeper().orElseThrow()));
+
+            assertThat(container.end().kind()).isEqualTo(Ending.Kind.INTERRUPTED);
+            assertThat(volume.end().cause()).isEqualTo(FromKeeper.Cause.FAILED);
+            await().atMost(PATIENCE).until(() -> counters.written() > counters.saved());
+        }
+        assertThat(box.open("shop").start("/data").sh("cat /data/log")).isEqualTo("KILL\nSTOP");
+        assertThat(box.hasLostGuard()).isFalse();
+    }
+
+    @Test
+    void aProcessThatWaitsForTheBucketDefeatsNeitherAKillNorAFreeze() throws IOException {
+        VolumeBox.Volume volume = box.open("shop");
+        VolumeBox.Container writer = volume.start("/data");
+        writer.sh("head -c 8000000 /dev/urandom >/data/big; md5sum /data/big >/data/sum");
+        writer.kill();
+        box.open("other").start("/data").sh("true");
+        volume.close();
+        volume = box.open("shop");
+        VolumeBox.Container killed = volume.start("/data");
+        killed.sh("true");
+        box.bucket.setCut(true);
+
+        try (Socket _ = beginToWait(killed)) {
+            assertThat(killed.kill().why()).isEqualTo("killed");
+        }
+        VolumeBox.Container frozen = volume.start("/data");
+        try (Socket _ = beginToWait(frozen)) {
+            box.lease(Duration.ofSeconds(1));
+            frozen.end();
+        }
+
+        assertThat(box.isFrozen()).as("the neighbour is frozen, not killed").isTrue();
+        box.bucket.setCut(false);
+        box.lease(Duration.ofHours(1));
+        assertThat(volume.start("/data").sh("md5sum -c /data/sum")).isEqualTo("/data/big: OK");
+    }
+
+    /** Returns once a process of it is in a read that the keeper has taken and cannot answer. */
+    private Socket beginToWait(VolumeBox.Container container) throws IOException {
+        Socket socket = container.begin("until false; do dd if=/data/big of=/dev/null bs=4096 iflag=direct; done");
+        await().atMost(PATIENCE).until(() -> {
+            box.loseCache();
+            return container
+                    .sh(
+                            "for i in 1 2 3 4 5; do cat /proc/$(pidof dd)/wchan; grep rchar /proc/$(pidof dd)/io; sleep 0.1; done | uniq")
+                    .matches("(request_wait_answer|fuse)\\w*rchar: \\d+");
+        });
+        return socket;
+    }
+}
