@@ -39,6 +39,7 @@ final class App {
     final Visitors visitors;
     final Footprint footprint;
     final Demand demand;
+    final HeldVolume volume;
 
     private final BoxContext box;
     private final AppHost host;
@@ -64,6 +65,7 @@ final class App {
         visitors = new Visitors(this, tenure, traffic);
         footprint = box.footprintOf(tenure.app());
         demand = new Demand(this, footprint, traffic);
+        volume = new HeldVolume(box.volumes, tenure, traffic, this::volumeEnded);
         outcomes = new Outcomes(this, host);
         habits = box.habitsOf(Definition.NONE);
     }
@@ -84,6 +86,9 @@ final class App {
         } else if (next instanceof Phase.Queued) {
             host.starts().add(this);
         }
+        if (next instanceof Phase.Asleep) {
+            volume.rest();
+        }
     }
 
     /** In place of any step, for a new app whose run an earlier agent launched. */
@@ -91,6 +96,7 @@ final class App {
         phase = inherited;
         habits = box.habitsOf(versions.settled());
         health.launched(inherited.run().definition());
+        volume.runLaunched(inherited.run().definition());
         host.starts().inherit(this);
         setAwake(true);
     }
@@ -100,7 +106,9 @@ final class App {
     /** Gives the request to its run, waking first if need be. */
     void serve(AppRequest request) {
         visitors.noteUnanswered();
-        if (phase instanceof Phase.Serving(WatchedRun run) && run.takesRequests()) {
+        if (volume.mustNotChange() && !request.isRead()) {
+            request.turnAway(Refusal.BUCKET_AWAY);
+        } else if (phase instanceof Phase.Serving(WatchedRun run) && run.takesRequests()) {
             if (request.isAllowed()) { // A wake takes time, so the lease is checked once more (rule 12).
                 run.serve(request);
             } else {
@@ -172,6 +180,7 @@ final class App {
      * @param hasRequests even ones that are held
      */
     void tend(boolean hasRequests) {
+        volume.tend();
         if (!isAwake()) {
             if (!outcomes.isPausingUnasked()) {
                 wantIfAlwaysOn();
@@ -237,8 +246,12 @@ final class App {
                 job.review(wants, versions.settled());
                 String objection = box.objectionTo(versions.next());
                 bar = null;
-                step(objection == null ? new Phase.Queued(known) : new Phase.Asleep());
-                barIfObjected(objection);
+                if (objection == null && !versions.next().folders().isEmpty()) {
+                    openVolume(known);
+                } else {
+                    step(objection == null ? new Phase.Queued(known) : new Phase.Asleep());
+                    barIfObjected(objection);
+                }
             }
             case AppTenure.State.Lost _ -> {
                 callOffStart();
@@ -258,6 +271,31 @@ final class App {
                 visitors.takeAll().forEach(request -> request.turnAway(Refusal.BUCKET_AWAY));
             }
         }
+    }
+
+    private void openVolume(AppTenure.State.Known known) {
+        LocalTick began = traffic.now();
+        volume.open(known.volume(), opening -> {
+            switch (opening) {
+                case HeldVolume.Opening.Open _ -> step(new Phase.Queued(known));
+                case HeldVolume.Opening.Unavailable _ -> stateWasRead(new AppTenure.State.Unavailable());
+                case HeldVolume.Opening.Lost(String why) -> {
+                    callOffStart();
+                    giveUpAndBar("state-lost", "the bucket has lost a part of its volume: " + why);
+                }
+                case HeldVolume.Opening.Failed(String why) -> startFailed(() -> outcomes.foundNoVolume(why, began));
+            }
+        });
+    }
+
+    /** While it is queued, its volume may end, or its next version get folders. It then begins again, and the answer is false. */
+    boolean hasVolumeFor(Definition version) {
+        if (volume.isReadyFor(version)) {
+            return true;
+        }
+        callOffStart();
+        wakeIfWanted();
+        return false;
     }
 
     /** Only before it has a run. */
@@ -289,6 +327,7 @@ final class App {
         if (!run.isOnTrial()) {
             job.tryIfOwed(definition);
         }
+        volume.runLaunched(definition);
         visitors.runLaunched();
         health.launched(definition);
         setAwake(true);
@@ -330,12 +369,16 @@ final class App {
     }
 
     void foundNoImage(String why, LocalTick began) {
+        startFailed(() -> outcomes.foundNoImage(why, began));
+    }
+
+    private void startFailed(Runnable judge) {
         callOffStart();
         if (box.retired || !isStaying()) {
             serveWaiting();
             return;
         }
-        outcomes.foundNoImage(why, began);
+        judge.run();
         reviseUnanswered();
         carryOn();
     }
@@ -360,6 +403,7 @@ final class App {
     void stopThen(Runnable done) {
         Runnable afresh = () -> {
             outcomes.forgetFailures();
+            volume.forgetLoss();
             reviseUnanswered();
             done.run();
             wakeIfWanted();
@@ -399,6 +443,13 @@ final class App {
     void kill() {
         if (phase instanceof Phase.Awake awake) {
             awake.run().kill("it had to stop");
+        }
+        volume.release();
+    }
+
+    private void volumeEnded(String why) {
+        if (phase instanceof Phase.Awake awake) {
+            awake.run().kill("its volume has ended: " + why);
         }
     }
 
@@ -541,9 +592,9 @@ final class App {
         return habits.alwaysOn();
     }
 
-    /** After a commit that is not settled, as in an outage, its next run could not start. */
+    /** After a commit that is not settled, as in an outage, its next run could not start. And a run that stops may write. */
     boolean mustStayAwake() {
-        return habits.alwaysOn() || tenure.isSaving();
+        return habits.alwaysOn() || tenure.isSaving() || volume.mustNotChange();
     }
 
     boolean asksToStayAwake() {
@@ -587,7 +638,8 @@ final class App {
             return "it cannot start, since the bucket has not answered its last commit; if other boxes are well, evict this one";
         }
         String ofRun = phase instanceof Phase.Awake awake ? awake.run().trouble() : null;
-        return ofRun != null ? ofRun : health.trouble();
+        String ofVolume = volume.trouble();
+        return ofVolume != null ? ofVolume : ofRun != null ? ofRun : health.trouble();
     }
 
     /** For how long it has owed an answer. It means something only while it has {@link #trouble}. */

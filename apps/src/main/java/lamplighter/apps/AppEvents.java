@@ -23,6 +23,13 @@ public interface AppEvents {
 
     default void notPrepared(String app, String why) {}
 
+    default void loadedVolume(String app, Duration took) {}
+
+    default void openedVolume(String app, Duration took) {}
+
+    /** Unasked. */
+    default void volumeEnded(String app, String why) {}
+
     default void slotHandedOver() {}
 
     default void slotLost() {}

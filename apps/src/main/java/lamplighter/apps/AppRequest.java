@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request that the gate has admitted, until it ends. No part of its reply leaves unless the lease is running at that
- * moment (rule 7). A subclass moves the bytes, and calls {@link #noteEnded} from within whatever ends the request.
+ * moment (rule 7), and all that its app wrote to its volume before that part is in the bucket (rule 25). A subclass moves the bytes, and calls {@link #noteEnded} from within whatever ends the request.
  *
  * <p>It ends for its client. Its app is done with it only at {@link #noteFinished}, which may come later, or never.
  */
@@ -45,6 +45,7 @@ public abstract class AppRequest {
     private @Nullable HeldReplies held;
     private @Nullable Endpoint endpoint;
     private @Nullable App recipient;
+    private @Nullable ReplyGate volumeGate;
     private boolean withApp;
     private boolean comesAgain;
     private boolean outlastsItsRun;
@@ -97,6 +98,16 @@ public abstract class AppRequest {
     /** The reply that {@link #replyMayLeave} held may go on. */
     protected abstract void resumeReply();
 
+    /** As {@link #fail}, because its app's writes are not known to be saved. */
+    protected void failUnsaved(String why) {
+        fail(why);
+    }
+
+    /** Whether its method says that it changes nothing. */
+    protected boolean isRead() {
+        return false;
+    }
+
     /** Whether it was answered with 502, as by a web server whose worker has died. That is no sign of life. */
     protected boolean isBadGateway() {
         return false;
@@ -126,11 +137,23 @@ public abstract class AppRequest {
         return gate.mayReply(tenure.tenure());
     }
 
+    /** To be called once each piece of the reply is in hand. */
+    public void replyCame() {
+        if (volumeGate != null) {
+            volumeGate.pieceCame();
+        }
+    }
+
     /** To be asked before each piece of the reply leaves. After false, it is resumed or failed. */
     public boolean replyMayLeave() {
         appReplies = true;
         if (reply == ReplyKind.PLAIN) {
             noteLife();
+        }
+        // Before the lease, which may end during the wait.
+        if (volumeGate != null && volumeGate.holds()) {
+            noteLife();
+            return false;
         }
         boolean allowed = isAllowed();
         if (!allowed) {
@@ -178,6 +201,9 @@ public abstract class AppRequest {
     protected final void noteEnded() {
         if (held != null) {
             held.remove(this);
+        }
+        if (volumeGate != null) {
+            volumeGate.cancel();
         }
         if (recipient != null) {
             recipient.ended(this);
@@ -238,6 +264,11 @@ public abstract class AppRequest {
 
     final SavedApp.Request save(long carrier, int number) {
         return new SavedApp.Request(carrier, number, route, kind(), since, reply);
+    }
+
+    /** @param volume of the run that is about to get it */
+    final void gateBy(@Nullable LoadedVolume volume) {
+        volumeGate = volume == null ? null : new ReplyGate(this, volume);
     }
 
     final void handToApp(LocalTick now) {

@@ -92,6 +92,11 @@ public interface AppRun {
             answer.accept(new ImageLookup.Found(null));
         }
 
+        /** Null if its runs cannot have volumes. Any thread may ask. */
+        default @Nullable Keeper keeper() {
+            return null;
+        }
+
         /** How many it will run at once, or 0 if it does not know. */
         default int mostAwake() {
             return 0;

@@ -36,7 +36,8 @@ final class AppUpgrade {
 
     /** Empty, too, if a new {@code App} would be just like it. */
     Optional<SavedApp.Asleep> saveIfAsleep() {
-        boolean matters = !app.wants.isEmpty() || app.wants.hasMadeWay() || app.job.hasResult();
+        boolean matters =
+                !app.wants.isEmpty() || app.wants.hasMadeWay() || app.job.hasResult() || app.volume.isLoaded();
         return app.isAwake() || !matters || !app.isStaying()
                 ? Optional.empty()
                 : Optional.of(new SavedApp.Asleep(
@@ -55,6 +56,7 @@ final class AppUpgrade {
 
     /** A start that the earlier agent had not launched begins again with its read. */
     void restore(SavedApp.Life life) {
+        app.volume.restore(life.volume());
         app.wants.restore(life.wants());
         app.job.restore(life.job());
         if (life.phase() != Phase.Name.ASLEEP) {
@@ -66,6 +68,7 @@ final class AppUpgrade {
     WatchedRun restore(SavedApp saved) {
         app.versions.wasRead(new NextRun(saved.settled(), null));
         app.footprint.expect(saved.perMinute(), saved.cost(), box.host.traffic().now());
+        Optional.ofNullable(saved.life()).ifPresent(life -> app.volume.restore(life.volume()));
         var run = new WatchedRun(app, box.host, app.tenure, saved);
         if (!run.launch(box.habitsOf(saved.running()), saved.phase() == Phase.Name.WORKING)) {
             throw new IllegalStateException("the run of app %s was not handed over".formatted(app.tenure.app()));
@@ -89,6 +92,6 @@ final class AppUpgrade {
     }
 
     private SavedApp.Life life() {
-        return new SavedApp.Life(app.phase().name(), app.wants.save(), app.job.save());
+        return new SavedApp.Life(app.phase().name(), app.wants.save(), app.job.save(), app.volume.save());
     }
 }

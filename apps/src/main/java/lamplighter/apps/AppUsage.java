@@ -50,6 +50,7 @@ final class AppUsage {
                 && deploys.isEmpty()
                 && !now.isBefore(lastAsked.plus(AppLoad.FORGOTTEN_AFTER))
                 && !app.takesRoom()
+                && !app.volume.isLoaded()
                 && !app.isAlwaysOn();
     }
 

@@ -23,11 +23,15 @@ final class BoxContext {
     final AppTimeouts timeouts;
     final HeldReplies replies;
     final Arrivals arrivals;
+    final BoxVolumes volumes;
 
     volatile @Nullable Profile profile;
 
     /** While the lease has lapsed, nothing starts. */
     boolean lapsed;
+
+    /** Whether the box serves on its witnesses' word, with no bucket. */
+    volatile boolean ridingOut;
 
     /** Nor does anything once the agent has handed the apps to another. */
     boolean retired;
@@ -45,6 +49,9 @@ final class BoxContext {
         this.timeouts = timeouts;
         replies = new HeldReplies(host.traffic());
         arrivals = new Arrivals(host.preparer());
+        volumes = new BoxVolumes(this, host);
+        arrivals.addLoader(volumes);
+        arrivals.addListener(volumes);
     }
 
     String name() {
@@ -90,11 +97,11 @@ final class BoxContext {
     String objectionTo(Definition definition) {
         Profile box = profile;
         if (box == null || definition.keys().isEmpty()) {
-            return null;
+            return volumes.objectionTo(definition);
         }
         Constraint constraint = definition.constraint();
         if (box.meets(constraint)) {
-            return null;
+            return volumes.objectionTo(definition);
         }
         return constraint.labels().entrySet().stream()
                 .filter(label -> !box.labels().entrySet().contains(label))

@@ -120,7 +120,9 @@ public final class HostedApps implements Apps {
     /** Whether they can be {@linkplain #save saved}. This and what follows, up to {@link #passOn}, are for the traffic thread. */
     public boolean areAtRest() {
         Preparer preparer = host.preparer();
-        return (preparer == null || preparer.isIdle()) && earlierAgents.stream().allMatch(Carrier::hasObeyed);
+        return (preparer == null || preparer.isIdle())
+                && earlierAgents.stream().allMatch(Carrier::hasObeyed)
+                && appsBySlot.values().stream().allMatch(SlotApps::isAtRest);
     }
 
     /** For another agent on this machine, while the box is at rest. It changes nothing here. */
@@ -350,6 +352,21 @@ public final class HostedApps implements Apps {
     @Override
     public void setUnreachable(boolean value) {
         unreachable = value;
+    }
+
+    @Override
+    public boolean keepsVolumes() {
+        return host.starter().keeper() != null;
+    }
+
+    @Override
+    public void setRidingOut(boolean value) {
+        box.ridingOut = value;
+    }
+
+    @Override
+    public void claimed(int slot, long sequence) {
+        traffic.execute(() -> box.volumes.claimed(slot, sequence));
     }
 
     @Override

@@ -101,6 +101,16 @@ final class Outcomes {
         }
     }
 
+    /** Counts as a start that failed, and says nothing against its version. */
+    void foundNoVolume(String why, LocalTick began) {
+        unasked.failed(began, clock.now(), false);
+        if (versions.hasTrial()) {
+            trialFailed(why, AppRun.Exit.UNAVAILABLE);
+        } else {
+            failed(why, began, false, false);
+        }
+    }
+
     /** The app has waited for room in vain. Returns whether an earlier version is now next, which may fit. */
     boolean foundNoRoom(String why, boolean isTooLarge) {
         if (versions.hasTrial()) {

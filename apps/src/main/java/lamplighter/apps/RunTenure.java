@@ -24,6 +24,7 @@ public final class RunTenure {
     private AppTenure.@Nullable State known;
     private long commits;
     private volatile Urgency urgency = Urgency.WANTED;
+    private @Nullable LoadedVolume volume;
 
     /** Hears, on any thread, what shows that the run is at work. */
     interface Signs {
@@ -81,6 +82,16 @@ public final class RunTenure {
         urgency = ofStart;
     }
 
+    /** Before the run is started. */
+    void mounts(@Nullable LoadedVolume folders) {
+        volume = folders;
+    }
+
+    /** Null if its version has no folders. This, and the commits of a run that has one, are for the traffic thread. */
+    public @Nullable LoadedVolume volume() {
+        return volume;
+    }
+
     /** The version that this run is of. */
     public Definition definition() {
         return definition;
@@ -126,8 +137,23 @@ public final class RunTenure {
         }
     }
 
-    /** As {@link AppTenure#commit}. */
-    public synchronized void commit(byte[] state, Consumer<AppTenure.Commit> outcome) {
+    /** As {@link AppTenure#commit}, once all that the run has written to its volume is in the bucket (rule 25). */
+    public void commit(byte[] state, Consumer<AppTenure.Commit> outcome) {
+        LoadedVolume gate = volume;
+        if (gate == null) {
+            send(state, outcome);
+            return;
+        }
+        var _ = gate.awaitSaved(gate.written(), isSaved -> {
+            if (isSaved && !gate.isPassedOn()) {
+                send(state, outcome);
+            } else {
+                outcome.accept(AppTenure.Commit.UNKNOWN);
+            }
+        });
+    }
+
+    private synchronized void send(byte[] state, Consumer<AppTenure.Commit> outcome) {
         known = null;
         long number = ++commits;
         signs.commits();

@@ -114,6 +114,10 @@ final class SlotApps {
         return usage;
     }
 
+    boolean isAtRest() {
+        return apps.values().stream().allMatch(usage -> usage.app.volume.isAtRest());
+    }
+
     Stream<SavedApp> save(CarriedRequests carried) {
         return apps.values().stream().flatMap(usage -> upgradeOf(usage).saveIfAwake(carried).stream());
     }
@@ -190,6 +194,7 @@ final class SlotApps {
     /** A read of its state may be under way. No handover would stop the run that followed, and the next visitor would start another. */
     private void forget(AppTenure app, AppUsage usage) {
         usage.app.leave();
+        usage.app.volume.release();
         apps.remove(app);
         stoppedFirst.remove(app);
     }
@@ -534,6 +539,7 @@ final class SlotApps {
                 apps.values().stream().filter(usage -> usage.app.isAwake()).count();
         apps.values().forEach(usage -> box.noteStopTimeout(stopTimeoutOf(usage.app)));
         if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
+            List.copyOf(apps.values()).forEach(usage -> usage.app.volume.release());
             vacated.complete(null);
         }
     }

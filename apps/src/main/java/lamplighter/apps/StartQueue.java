@@ -207,7 +207,9 @@ public final class StartQueue {
                 continue;
             }
             AwaitedImage image = imageOf(app);
-            if (image.state() == AwaitedImage.State.AT_HAND && admit(app, image, round)) {
+            if (image.state() == AwaitedImage.State.AT_HAND
+                    && app.hasVolumeFor(image.pinned())
+                    && admit(app, image, round)) {
                 places.merge(turn.urgency(), -1, Integer::sum);
             }
         }

@@ -85,6 +85,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
      */
     boolean launch(Habits habits, boolean isWorking) {
         tenure.setUrgency(app.demand.urgency());
+        tenure.mounts(app.volume.forRunOf(definition()));
         run = host.starter().start(tenure, this);
         if (run == null) {
             return false;
@@ -115,6 +116,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     void serve(AppRequest request) {
         forwarded.add(request);
+        request.gateBy(tenure.volume());
         request.handToApp(traffic.now());
         hangs().asked(request);
         run().serve(request);
@@ -337,7 +339,13 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         hangs().clear();
         unfinished().cancelProbes();
         forwarded.forEach(AppRequest::noteRunIsGone);
-        app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
+        app.volume.awaitLastSave(isSaved -> {
+            if (isSaved || wasTold || exit != AppRun.Exit.CLEAN) {
+                app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
+            } else { // A job is not done until its writes are saved (rule 25).
+                app.gone(why + ", but what it wrote is not known to be saved", null, false, AppRun.Exit.INTERRUPTED);
+            }
+        });
     }
 
     Definition definition() {

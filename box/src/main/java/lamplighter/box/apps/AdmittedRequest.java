@@ -218,6 +218,17 @@ final class AdmittedRequest extends AppRequest implements Observer {
     }
 
     @Override
+    protected void failUnsaved(String why) {
+        fail(SERVICE_UNAVAILABLE, why);
+    }
+
+    @Override
+    protected boolean isRead() {
+        HttpMethod method = exchange.request().method();
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD) || method.equals(HttpMethod.OPTIONS);
+    }
+
+    @Override
     protected void cutOff() {
         exchange.cutOff();
         stopAwaitingDelivery();

@@ -35,6 +35,21 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     }
 
     @Override
+    public void loadedVolume(String app, Duration took) {
+        LOG.log(routine, () -> "app " + app + " loaded its volume in " + took.toMillis() + " ms");
+    }
+
+    @Override
+    public void openedVolume(String app, Duration took) {
+        LOG.log(routine, () -> "app " + app + " opened its volume in " + took.toMillis() + " ms");
+    }
+
+    @Override
+    public void volumeEnded(String app, String why) {
+        LOG.log(WARNING, () -> "app " + app + " cannot go on with its volume: " + why);
+    }
+
+    @Override
     public void gaveWay(String app) {
         metrics.gaveWay();
         LOG.log(routine, () -> "app " + app + " gives way, since the box is short of room");

@@ -20,6 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import lamplighter.apps.AppGuard;
+import lamplighter.apps.Keeper;
+import lamplighter.apps.LoadedVolume;
 import lamplighter.apps.Machine;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
@@ -43,6 +45,7 @@ import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunListener;
 import lamplighter.runner.run.RunSpec;
+import lamplighter.runner.run.VolumeMount;
 import lamplighter.runner.sockets.HeldSockets;
 import lamplighter.runner.sockets.ReplyWriter;
 import lamplighter.runner.sockets.RunSockets;
@@ -122,6 +125,12 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         return settings.kind().canShutOff();
     }
 
+    /** Only containers have volumes, and they are the runs that can be shut off. */
+    @Override
+    public @Nullable Keeper keeper() {
+        return canShutOff() ? new GuardedKeeper(guard.volumes()) : null;
+    }
+
     public Machine machine() {
         return machine;
     }
@@ -188,8 +197,17 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
                 .withUrgency(tenure.urgency());
         guard.start(
                 tenure.isRehearsal() ? next.withReach(Reach.SHUT) : next,
+                mountOf(tenure),
                 follow(new Launched(next.id(), tenure.app().id(), port, token, Set.of()), tenure, listener));
         return OptionalInt.of(next.id());
+    }
+
+    private static @Nullable VolumeMount mountOf(RunTenure run) {
+        LoadedVolume volume = run.volume();
+        Definition version = run.definition();
+        return volume == null
+                ? null
+                : new VolumeMount(volume.handle(), version.folders(), version.volumeBytes(), version.lazyFiles());
     }
 
     private RunListener follow(Launched launched, RunTenure tenure, RunListener listener) {

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lamplighter.apps.AppRequest;
 import lamplighter.apps.AppRun;
+import lamplighter.apps.Keeper;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.lease.Lease;
@@ -89,6 +90,11 @@ public final class HttpRun implements AppRun, RunListener {
             @Override
             public boolean canShutOff() {
                 return launcher.canShutOff();
+            }
+
+            @Override
+            public @Nullable Keeper keeper() {
+                return launcher.keeper();
             }
 
             @Override

@@ -5,6 +5,7 @@ import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.apps.AppRun;
+import lamplighter.apps.Keeper;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.slots.ImageLookup;
@@ -32,6 +33,11 @@ public interface Launcher {
     /** As {@link AppRun.Starter#canShutOff}, on any thread. */
     default boolean canShutOff() {
         return false;
+    }
+
+    /** As {@link AppRun.Starter#keeper}, on any thread. */
+    default @Nullable Keeper keeper() {
+        return null;
     }
 
     /** As {@link AppRun.Starter#haveSameSecrets}, on any thread. */

@@ -1,5 +1,6 @@
 package lamplighter.cli.hosts;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import lamplighter.cli.common.ConditionOptions;
@@ -15,9 +16,11 @@ abstract class DefiningCommand extends AppCommand {
     /** @param sentence takes the app's name and its version */
     final int define(Function<AppDefinitions, CompletableFuture<AppDefinitions.Defined>> change, String sentence) {
         AppDefinitions.Defined defined = operate(operator -> change.apply(operator.definitions()));
+        List<String> folders = defined.versions().current().folders();
         report(
                 AppJson.defined(defined),
-                sentence.formatted(app, defined.versions().current().version()));
+                sentence.formatted(app, defined.versions().current().version())
+                        + (folders.isEmpty() ? "" : " Its volume keeps %s.".formatted(String.join(", ", folders))));
         return 0;
     }
 }

@@ -24,6 +24,9 @@ final class DefinitionArguments {
               env.NAME=VALUE                   A variable.
               secret.NAME=@FILE                A variable that only boxes can read; @- is standard input.
               memory=256MiB  cpu=0.5           Its limits, and what placement counts on at first.
+              volume=FOLDER,FOLDER             Folders that follow it (default: its image's); or off.
+              volume-size=1GiB                 Their quota together.
+              volume-lazy=GLOB,GLOB            Files in them, such as logs, that hold up no reply.
               idle-timeout=D  always-on=on     When it sleeps; that it runs with no request.
               port=N                           The port on which its container listens.
               stop-timeout=D                   How long it may take to exit when asked.

@@ -166,7 +166,7 @@ public final class AppDefinitions {
 
     private SortedMap<String, String> sealed(Map<String, String> keys, Roster roster, AppId app) {
         keys.forEach((key, value) -> {
-            if (DefinitionKeys.needsFormat4(key) && !value.isEmpty()) {
+            if (DefinitionKeys.needsFormat4(key, value)) {
                 FormatCheck.requireNewest(roster, key);
             }
         });

@@ -31,6 +31,7 @@ import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.app.VolumeKeys;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
@@ -232,12 +233,19 @@ final class DefinitionChange {
                         : edit));
     }
 
-    /** An app may be created before any box that it may use runs, or before format 4. It then gets its digest before its first start. */
+    /**
+     * Only a box knows what a tag names, which folders an image declares, and whether it can keep any. An app may be created before any
+     * box that it may use runs, or before format 4. It then gets its digest and its folders before its first start.
+     */
     private boolean asksForLookup(Roster roster) {
         Definition given = Definition.NONE.with(0, keys);
-        return given.lacksDigest()
-                && (kind == Kind.SET
-                        || (roster.format() == Format.NEWEST && Placed.hasBoxFor(roster, given.constraint())));
+        boolean mayGetFolders =
+                !keys.getOrDefault(VolumeKeys.FOLDERS, VolumeKeys.OFF).equals(VolumeKeys.OFF)
+                        || (given.digest() != null && given.takesFoldersFromImage());
+        return (given.lacksDigest() && kind == Kind.SET)
+                || ((given.lacksDigest() || mayGetFolders)
+                        && roster.format() == Format.NEWEST
+                        && Placed.hasBoxFor(roster, given.constraint()));
     }
 
     private SortedMap<String, String> arguments() {
@@ -301,8 +309,7 @@ final class DefinitionChange {
         }
         long version = versions.latest() + 1;
         if (kind == Kind.ROLLBACK) {
-            Definition back = targetIn(versions);
-            return new Definition(version, back.keys(), back.digest());
+            return versions.current().backTo(version, targetIn(versions));
         }
         Definition next = versions.current().with(version, keys);
         refusing(() -> DefinitionKeys.checkWhole(next));

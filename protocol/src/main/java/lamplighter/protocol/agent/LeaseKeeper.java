@@ -65,6 +65,12 @@ final class LeaseKeeper {
         lease.update(vouching.allowsUntil(beatWriter.allowsUntil()), vouching.ridesUntil());
     }
 
+    boolean isRidingOut() {
+        return lease.isRunning()
+                && !lease.runsOnBeats()
+                && beatWriter.allowsUntil().isBefore(context.now());
+    }
+
     boolean hasLapsedFor(Duration span) {
         return lapsedAt != null && context.elapsed(lapsedAt, span);
     }
@@ -80,12 +86,14 @@ final class LeaseKeeper {
         public void extended(LocalTick until) {
             apps.leaseLasts(vouching.shortestLease(beatWriter.lease()));
             apps.leaseExtended(incarnation, until);
+            apps.setRidingOut(isRidingOut());
             edgeSessions.leaseChanged();
         }
 
         @Override
         public void confirmed() {
             vouching.leaseRuns();
+            apps.setRidingOut(false);
             onConfirmed.run();
         }
 

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 public interface Observer {
     Observer NONE = new Observer() {};
 
+    /** A piece of an app's reply is in hand. It is not called again when a held piece is offered anew. */
+    default void replyCame() {}
+
     /**
      * Asked before each piece of an app's reply leaves, so it must be cheap. False holds the reply, and stops reading
      * more of it, until {@link Exchange#resumeReply} or {@link Exchange#fail}.

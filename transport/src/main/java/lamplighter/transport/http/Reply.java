@@ -70,6 +70,11 @@ final class Reply {
      * or flush, so that a short reply leaves whole or not at all, even as the lease ends.
      */
     void send(Object piece) {
+        exchange.observer().replyCame();
+        take(piece);
+    }
+
+    private void take(Object piece) {
         if (piece instanceof LastHttpContent last) {
             offer(withWaitingHead(last));
         } else if (piece instanceof HttpResponse first
@@ -161,7 +166,7 @@ final class Reply {
         ArrayDeque<Object> waiting = held;
         held = null;
         if (waiting != null) {
-            waiting.forEach(this::send);
+            waiting.forEach(this::take);
             flush();
         }
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
@@ -147,6 +148,24 @@ public interface AppTenure {
      */
     default void pin(Definition found, Consumer<Definition> stored) {
         stored.accept(found);
+    }
+
+    /**
+     * Gives the app a volume, unless it has one. Answers, on any thread, with the one that the bucket names once it names any. It
+     * answers null if the app leaves first.
+     */
+    default void makeVolume(Consumer<@Nullable AppVolume> stored) {
+        stored.accept(null);
+    }
+
+    /** Stores that mark with the slot's next write, even its last. It answers as {@link #makeVolume} does, once the bucket has it. */
+    default void volumeSaved(AppVolume saved, Consumer<@Nullable AppVolume> stored) {
+        stored.accept(saved);
+    }
+
+    /** Calls back, on any thread, once a save of its volume may be sent. Saves share the turns of commits, and give way as they do. */
+    default void awaitTurnToSave(LocalTick lastSaved, Runnable turn) {
+        turn.run();
     }
 
     /** As of the latest read of its state. Null until a time of its schedule has come. */

@@ -49,6 +49,21 @@ public interface Apps {
         return false;
     }
 
+    /** Whether its apps can have volumes. */
+    default boolean keepsVolumes() {
+        return false;
+    }
+
+    /** Whether the lease that was last extended runs with no bucket. */
+    default void setRidingOut(boolean isRiding) {}
+
+    /**
+     * The slot is this box's, and no earlier owner can still serve it. Its apps may not run before a beat has told of that.
+     *
+     * @param sequence of the binding that claimed it
+     */
+    default void claimed(int slot, long sequence) {}
+
     /** The lease has lapsed. */
     void freeze();
 

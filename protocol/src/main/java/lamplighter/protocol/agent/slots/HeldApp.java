@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
@@ -15,7 +16,9 @@ import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.DeathChain;
+import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.SavedState;
+import lamplighter.protocol.state.budget.Priority;
 import org.jspecify.annotations.Nullable;
 
 /** An app of a {@link Holding} that has been asked for. */
@@ -250,6 +253,37 @@ final class HeldApp implements AppTenure {
     @Override
     public void pin(Definition found, Consumer<Definition> stored) {
         ownership.context().scheduler().execute(() -> holding.definitions().pin(this, found, stored));
+    }
+
+    @Override
+    public void makeVolume(Consumer<@Nullable AppVolume> stored) {
+        ownership.context().scheduler().execute(() -> {
+            var made = new AppVolume(
+                    AppVolume.newId(app.id(), ownership.context()),
+                    ownership.roster().settings().volumeBucket(),
+                    0);
+            holding.definitions().storeVolume(this, new DefinitionEdit.VolumeMade(app, made), stored);
+        });
+    }
+
+    @Override
+    public void volumeSaved(AppVolume saved, Consumer<@Nullable AppVolume> stored) {
+        ownership
+                .context()
+                .scheduler()
+                .execute(() ->
+                        holding.definitions().storeVolume(this, new DefinitionEdit.VolumeSaved(app, saved), stored));
+    }
+
+    @Override
+    public void awaitTurnToSave(LocalTick lastSaved, Runnable turn) {
+        ownership
+                .context()
+                .scheduler()
+                .execute(() -> ownership.budget().enqueue(Priority.COMMIT, lastSaved, job -> {
+                    job.end();
+                    turn.run();
+                }));
     }
 
     @Override

@@ -11,9 +11,11 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.app.VolumeKeys;
 import lamplighter.protocol.state.binding.BindingEdit;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
@@ -45,7 +47,10 @@ final class HeldDefinitions {
         }
 
         boolean countsAtOnce() {
-            return !(edit instanceof DefinitionEdit.Pinned || edit instanceof DefinitionEdit.SetNext);
+            return !(edit instanceof DefinitionEdit.Pinned
+                    || edit instanceof DefinitionEdit.SetNext
+                    || edit instanceof DefinitionEdit.VolumeMade
+                    || edit instanceof DefinitionEdit.VolumeSaved);
         }
     }
 
@@ -95,7 +100,8 @@ final class HeldDefinitions {
             }
             Definition draft = withKnownSecrets(
                     order.app(), asked.definition(), state.versions().current());
-            if (!draft.lacksDigest()) {
+            if (!draft.lacksDigest()
+                    && !(draft.takesFoldersFromImage() && ownership.apps().keepsVolumes())) {
                 carryOut(order, asked.with(draft), done);
                 return;
             }
@@ -106,8 +112,8 @@ final class HeldDefinitions {
                             draft,
                             answer -> onProtocolThread(() -> {
                                 switch (answer) {
-                                    case ImageLookup.Found(String digest, List<String> _) ->
-                                        carryOut(order, asked.with(draft.pinnedTo(digest)), done);
+                                    case ImageLookup.Found found ->
+                                        carryOut(order, asked.with(found.complete(draft)), done);
                                     case ImageLookup.Missing(String why) -> fail(order, why, done);
                                 }
                             }));
@@ -126,7 +132,18 @@ final class HeldDefinitions {
     }
 
     private void carryOut(Order.Deploy order, Versions.Attempt attempt, Runnable done) {
+        List<String> folders = attempt.definition().folders();
         if (!mayGoOn(order)) {
+            return;
+        } else if (!folders.isEmpty() && ownership.roster().format() != Format.NEWEST) {
+            fail(
+                    order,
+                    "its image keeps data in %s, and a volume needs bucket format 4; run 'lamplighter cluster upgrade', or add volume=off to lose that data whenever the app sleeps or moves"
+                            .formatted(String.join(" and ", folders)),
+                    done);
+            return;
+        } else if (!folders.isEmpty() && !ownership.apps().keepsVolumes()) {
+            fail(order, VolumeKeys.needsContainers(ownership.self().box()), done);
             return;
         } else if (attempt.onlySets()) {
             decide(order, done, new DefinitionEdit.SetNext(order.app(), attempt));
@@ -218,8 +235,12 @@ final class HeldDefinitions {
     }
 
     /** As {@link AppTenure#pin}. An earlier start's digest may be on its way to the bucket, and the first to arrive stands. */
-    void pin(HeldApp app, Definition found, Consumer<Definition> stored) {
-        if (!holding.isOwned() || holding.held(app.app().id()) != app) {
+    void pin(HeldApp app, Definition fetched, Consumer<Definition> stored) {
+        // Before format 4 the app runs as it always has, and gets its folders at its next deploy.
+        Definition found = ownership.roster().format() == Format.NEWEST
+                ? fetched
+                : new Definition(fetched.version(), fetched.keys(), fetched.digest());
+        if (!isHeld(app)) {
             return;
         }
         var edit = new DefinitionEdit.Pinned(app.app(), found);
@@ -234,6 +255,31 @@ final class HeldDefinitions {
             }
             ownership.context().after(PIN_POLL, () -> pin(app, found, stored));
         });
+    }
+
+    /** As {@link AppTenure#makeVolume}. The edit is noted at once, so that a release which follows has it. */
+    void storeVolume(HeldApp app, DefinitionEdit edit, Consumer<@Nullable AppVolume> stored) {
+        if (isHeld(app)) {
+            note(edit);
+        }
+        awaitVolume(app, edit, stored);
+    }
+
+    private void awaitVolume(HeldApp app, DefinitionEdit edit, Consumer<@Nullable AppVolume> stored) {
+        if (!isHeld(app)) {
+            stored.accept(null);
+        } else if (unwritten.stream().anyMatch(one -> one.edit.equals(edit))) {
+            ownership.context().after(PIN_POLL, () -> awaitVolume(app, edit, stored));
+        } else {
+            read(app.app().id(), state -> {
+                Versions versions = state.versions();
+                stored.accept(edit.applyTo(versions).equals(versions) ? versions.volume() : null);
+            });
+        }
+    }
+
+    private boolean isHeld(HeldApp app) {
+        return holding.isOwned() && holding.held(app.app().id()) == app;
     }
 
     boolean hasNews() {

@@ -548,6 +548,9 @@ public final class Holdings {
                 if (holding != null) {
                     held.put(slot, holding);
                     untold.add(holding);
+                    if (holding.awaitsNoRider()) {
+                        ownership.apps().claimed(slot, holding.binding().sequence());
+                    }
                     pageUpkeep.claimed(holding);
                     holding.inquest().begin();
                     review(holding);

@@ -1,6 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
 import java.util.List;
+import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /** What a box found when it asked which build a tag names. */
@@ -12,6 +13,11 @@ public sealed interface ImageLookup {
     record Found(@Nullable String digest, List<String> folders) implements ImageLookup {
         public Found(@Nullable String digest) {
             this(digest, List.of());
+        }
+
+        /** That version, with what it lacked. A digest that it has stands. */
+        public Definition complete(Definition version) {
+            return (version.lacksDigest() ? version.pinnedTo(digest) : version).declaring(folders);
         }
     }
 

@@ -64,9 +64,9 @@ public record Definition(
         return new Definition(version, keys, imageDigest, imageFolders);
     }
 
-    /** With those folders of its image too, unless its keys say which it has. */
+    /** With those folders of its image too, unless it does not {@link #takesFoldersFromImage}. */
     public Definition declaring(List<String> ofImage) {
-        return namesItsFolders()
+        return !takesFoldersFromImage()
                 ? this
                 : new Definition(
                         version,
@@ -212,9 +212,9 @@ public record Definition(
                 .orElse(imageFolders);
     }
 
-    /** Whether its keys say which folders it has, so that its image does not. */
-    public boolean namesItsFolders() {
-        return keys.containsKey(VolumeKeys.FOLDERS);
+    /** False if its keys say which folders it has. */
+    public boolean takesFoldersFromImage() {
+        return VolumeKeys.ARE_OFFERED && !keys.containsKey(VolumeKeys.FOLDERS);
     }
 
     /** The quota of its folders together. */

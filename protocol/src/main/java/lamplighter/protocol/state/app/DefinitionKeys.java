@@ -69,9 +69,13 @@ public final class DefinitionKeys {
                         .contains(key);
     }
 
-    /** Whether a box of format 3 would ignore it. */
-    public static boolean needsFormat4(String key) {
-        return List.of("port", "stop-timeout", "job-timeout", "job-tries").contains(key);
+    /** Whether a box of format 3 would ignore it, and so run the app otherwise. */
+    public static boolean needsFormat4(String key, String value) {
+        if (value.isEmpty() || (key.equals(VolumeKeys.FOLDERS) && value.equals(VolumeKeys.OFF))) {
+            return false;
+        }
+        return VolumeKeys.has(key)
+                || List.of("port", "stop-timeout", "job-timeout", "job-tries").contains(key);
     }
 
     /** With one stand-in for every secret that is set. */
@@ -143,11 +147,14 @@ public final class DefinitionKeys {
             case "job-tries" -> tries -> expect(TRIES.matcher(tries).matches(), tries, "a number from 1 to 100");
             case "ready-path" -> path -> expect(PATH.matcher(path).matches(), path, "a path such as /healthz");
             case "pools" -> pools -> List.of(pools.split(",", -1)).forEach(DefinitionKeys::checkName);
+            case VolumeKeys.FOLDERS -> VolumeKeys::checkFolders;
+            case VolumeKeys.LAZY -> VolumeKeys::checkLazy;
+            case VolumeKeys.SIZE -> VolumeKeys::checkSize;
             case "prefer" -> DefinitionKeys::checkName;
             default ->
                 throw new IllegalArgumentException(
                         "there is no such key. Use image, command, port, env.NAME, secret.NAME,"
-                                + " memory, cpu, idle-timeout, stop-timeout, always-on, schedule, job-timeout, job-tries, ready-path, early-start, pools, require.LABEL, prefer or keep-alive");
+                                + " memory, cpu, volume, volume-lazy, volume-size, idle-timeout, stop-timeout, always-on, schedule, job-timeout, job-tries, ready-path, early-start, pools, require.LABEL, prefer or keep-alive");
         };
         if (!prefix.equals(VARIABLE) && !prefix.equals(SECRET) && !key.equals("command")) {
             require(value.length() <= LONGEST_SETTING, "its value has over " + LONGEST_SETTING + " characters");

@@ -9,6 +9,9 @@ import lamplighter.protocol.kernel.Quantities;
 
 /** The keys of a {@link Definition} that describe its volume. A refusal is an {@link IllegalArgumentException}. */
 public final class VolumeKeys {
+    /** The one switch. While it is false no app gets a folder, from its keys or from its image. */
+    public static final boolean ARE_OFFERED = false;
+
     public static final String FOLDERS = "volume";
     public static final String LAZY = "volume-lazy";
     public static final String SIZE = "volume-size";
@@ -30,9 +33,17 @@ public final class VolumeKeys {
         return List.of(FOLDERS, LAZY, SIZE).contains(key);
     }
 
+    /** Why that box cannot run an app that has folders. */
+    public static String needsContainers(String box) {
+        return "a volume needs containers, and box %s runs none; set volume=off, or keep the app to other boxes"
+                .formatted(box);
+    }
+
     static void checkFolders(String value) {
         if (value.equals(OFF)) {
             return;
+        } else if (!ARE_OFFERED) {
+            throw new IllegalArgumentException("this release has no volumes");
         }
         List<String> folders = split(value);
         if (folders.size() > MOST_FOLDERS) {

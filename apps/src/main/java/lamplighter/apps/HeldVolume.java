@@ -1,0 +1,317 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The volume of one {@link App}. It is opened before the app's first run under this tenure, and stays open through its sleeps. A run has
+ * ended only once its last save has, so that comes before a sleep, a release and the next run.
+ *
+ * <p>The app's record has the volume's id before the volume is made, its first mark before the app runs, and its last mark before the
+ * app leaves. So a head that the bucket has lost is never taken for a new volume.
+ */
+final class HeldVolume implements LoadedVolume.Holder {
+    /** An object that is missing may be found so only by a run, so each try may cost a start. */
+    private static final Duration LOSS_STANDS_FOR = Duration.ofSeconds(10);
+
+    private static final Duration MEASURE_EVERY = Duration.ofSeconds(5);
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(10);
+
+    /** How an opening went. */
+    sealed interface Opening {
+        record Open(LoadedVolume volume) implements Opening {}
+
+        /** The bucket has lost a part of it. */
+        record Lost(String why) implements Opening {}
+
+        /** The bucket does not answer, or the app is leaving. */
+        record Unavailable() implements Opening {}
+
+        /** Another box may do better. */
+        record Failed(String why) implements Opening {}
+    }
+
+    private record Loss(String why, LocalTick foundAt) {}
+
+    private final BoxVolumes volumes;
+    private final AppTenure tenure;
+    private final Scheduler traffic;
+    private final Consumer<String> ended;
+    private @Nullable LoadedVolume loaded;
+    private @Nullable Loss loss;
+
+    /** The latest mark that the app's record has, or will have with the slot's next write. */
+    private long recorded;
+
+    private boolean owesMark;
+    private boolean isInUse;
+    private boolean isReleased;
+    private int steps;
+    private LocalTick measuredAt = LocalTick.LONG_AGO;
+
+    /** @param ended is told why, if an open volume ends unasked */
+    HeldVolume(BoxVolumes volumes, AppTenure tenure, Scheduler traffic, Consumer<String> ended) {
+        this.volumes = volumes;
+        this.tenure = tenure;
+        this.traffic = traffic;
+        this.ended = ended;
+    }
+
+    /**
+     * Answers within a time limit, and from within if it is open already. An opening that is still under way then goes on.
+     *
+     * @param stored what the app's record says, as just read
+     */
+    void open(@Nullable AppVolume stored, Consumer<Opening> reply) {
+        volumes.restsNoMore(this);
+        if (loaded != null && !isCurrent(loaded, stored)) {
+            close();
+        }
+        if (loaded != null && loaded.isOpen() && recorded > 0) {
+            reply.accept(new Opening.Open(loaded));
+        } else if (loss != null && traffic.now().isBefore(loss.foundAt().plus(LOSS_STANDS_FOR))) {
+            reply.accept(new Opening.Lost(loss.why()));
+        } else if (isReleased || !tenure.isOpen() || volumes.isRidingOut()) {
+            reply.accept(new Opening.Unavailable());
+        } else {
+            steps++;
+            volumes.expect();
+            Consumer<Opening> last = opening -> {
+                steps--;
+                reply.accept(opening);
+            };
+            if (stored == null) {
+                store(tenure::makeVolume, made -> load(made, last), last);
+            } else {
+                load(stored, last);
+            }
+        }
+    }
+
+    /** An operator may have given the app another volume, or have rewritten its head. */
+    private static boolean isCurrent(LoadedVolume volume, @Nullable AppVolume stored) {
+        return stored != null
+                && stored.id().equals(volume.volume().id())
+                && (!volume.isOpen() || stored.mark() <= volume.volume().mark());
+    }
+
+    private void load(AppVolume stored, Consumer<Opening> reply) {
+        LocalTick began = traffic.now();
+        LoadedVolume ahead = loaded == null ? volumes.takeExpected(tenure.app(), stored, tenure.generation()) : loaded;
+        LoadedVolume volume = ahead == null ? volumes.load(stored) : ahead;
+        loaded = volume;
+        recorded = stored.mark();
+        volume.passTo(this);
+        volume.open(tenure.generation(), stored.mark());
+        volume.awaitOpen(isOpen -> {
+            LoadedVolume.End end = volume.end();
+            if (isOpen && recorded == 0) {
+                store(then -> tenure.volumeSaved(volume.volume(), then), marked -> open(marked, volume, reply), reply);
+            } else if (isOpen) {
+                volumes.opened(tenure.app(), traffic.now().since(began));
+                reply.accept(new Opening.Open(volume));
+            } else if (end == null || end.cause() == Keeper.Cause.CLOSED) {
+                reply.accept(new Opening.Unavailable());
+            } else if (end.cause() == Keeper.Cause.STATE_LOST) {
+                reply.accept(new Opening.Lost(end.reason()));
+            } else if (ahead != null) { // It may have been loaded long ago, or have had an early run.
+                traffic.execute(() -> open(stored, reply));
+            } else {
+                reply.accept(new Opening.Failed("its volume cannot be opened: " + end.reason()));
+            }
+        });
+    }
+
+    /** Once the first mark is stored. */
+    private void open(AppVolume marked, LoadedVolume volume, Consumer<Opening> reply) {
+        recorded = volume.equals(loaded) ? marked.mark() : recorded;
+        open(marked, reply);
+    }
+
+    /** Waits for a write of the app's record, which answers with the volume that the record then names. */
+    private void store(
+            Consumer<Consumer<@Nullable AppVolume>> write, Consumer<AppVolume> then, Consumer<Opening> reply) {
+        write.accept(stored -> traffic.execute(() -> {
+            if (stored == null || isReleased) {
+                reply.accept(new Opening.Unavailable());
+            } else {
+                then.accept(stored);
+            }
+        }));
+    }
+
+    /** Whether a run of that version could mount its folders now. */
+    boolean isReadyFor(Definition version) {
+        return version.folders().isEmpty() || (loaded != null && loaded.isOpen() && recorded > 0);
+    }
+
+    /** What a run of that version mounts. */
+    @Nullable
+    LoadedVolume forRunOf(Definition version) {
+        return version.folders().isEmpty() ? null : loaded;
+    }
+
+    void runLaunched(Definition version) {
+        volumes.restsNoMore(this);
+        isInUse = forRunOf(version) != null;
+        rest();
+    }
+
+    /** The app is asleep, or its run has no folders. */
+    void rest() {
+        if (loaded != null && !isInUse) {
+            volumes.rests(this);
+        }
+    }
+
+    /** About once a second, while it has a run. */
+    void tend() {
+        if (isInUse && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
+            measuredAt = traffic.now();
+            loaded.measure();
+        }
+    }
+
+    /**
+     * Its run is gone. Answers whether all that the run wrote is in the bucket, and from within if it had no folders. What is not stays in the keeper,
+     * where it holds up the next run's output in its turn.
+     */
+    void awaitLastSave(Consumer<Boolean> isSaved) {
+        LoadedVolume volume = loaded;
+        boolean wasInUse = isInUse;
+        isInUse = false;
+        if (!wasInUse || volume == null) {
+            isSaved.accept(!wasInUse);
+            return;
+        }
+        steps++;
+        owesMark = true;
+        volume.measure();
+        volume.awaitSettled(isSettled -> {
+            steps--;
+            recordMark();
+            isSaved.accept(isSettled);
+        });
+    }
+
+    private void recordMark() {
+        if (owesMark && loaded != null && (loaded.isSettled() || !loaded.isOpen())) {
+            owesMark = false;
+            if (loaded.hasChanged() && loaded.volume().mark() > recorded) {
+                recorded = loaded.volume().mark();
+                tenure.volumeSaved(loaded.volume(), _ -> {});
+            }
+        }
+    }
+
+    /** The app is leaving this box, or is forgotten. What is unsaved was never confirmed. */
+    void release() {
+        isReleased = true;
+        close();
+    }
+
+    void close() {
+        if (loaded != null) {
+            loaded.close();
+        }
+    }
+
+    /** An operator may have repaired it. */
+    void forgetLoss() {
+        loss = null;
+    }
+
+    @Override
+    public void awaitTurn(LocalTick lastSaved, Runnable turn) {
+        if (isRetired()) { // It asks only for the replies that it still carries.
+            turn.run();
+        } else {
+            tenure.awaitTurnToSave(lastSaved, () -> traffic.execute(turn));
+        }
+    }
+
+    @Override
+    public boolean isRetired() {
+        return volumes.isRetired();
+    }
+
+    @Override
+    public void changed() {
+        if (isRetired()) {
+            return;
+        }
+        LoadedVolume.End end = loaded == null ? null : loaded.end();
+        owesMark |= end != null;
+        recordMark();
+        if (end == null) {
+            return;
+        }
+        loaded = null;
+        volumes.restsNoMore(this);
+        if (end.cause() == Keeper.Cause.STATE_LOST) {
+            loss = new Loss(end.reason(), traffic.now());
+        }
+        if (end.cause() != Keeper.Cause.CLOSED) {
+            volumes.ended(tenure.app(), end.reason());
+        }
+        if (isInUse) {
+            ended.accept(end.reason());
+        }
+    }
+
+    // Questions.
+
+    boolean isLoaded() {
+        return loaded != null;
+    }
+
+    /** Whether closing it would lose nothing, and hold up nobody. */
+    boolean isIdle() {
+        return isAtRest() && !isInUse && (loaded == null || !loaded.isOpen() || loaded.isSettled());
+    }
+
+    long memoryBytes() {
+        return loaded == null ? 0 : loaded.memoryBytes();
+    }
+
+    /** Whether a write would hold up all the app's replies for the rest of an outage, which the box is riding out. */
+    boolean mustNotChange() {
+        return loaded != null && volumes.isRidingOut();
+    }
+
+    @Nullable
+    String trouble() {
+        Duration stuck = loaded == null ? Duration.ZERO : loaded.stuckFor();
+        return stuck.compareTo(STUCK_AFTER) < 0
+                ? null
+                : "its volume has not been saved for " + stuck.toSeconds() + " s";
+    }
+
+    // An upgrade in place.
+
+    /** False during an opening or a last save. */
+    boolean isAtRest() {
+        return steps == 0 && (loaded != null || !isInUse);
+    }
+
+    LoadedVolume.@Nullable Saved save() {
+        return loaded != null && loaded.isOpen() && recorded > 0 ? loaded.save() : null;
+    }
+
+    /** Does nothing the second time. */
+    void restore(LoadedVolume.@Nullable Saved saved) {
+        if (saved == null || loaded != null) {
+            return;
+        }
+        loaded = volumes.inherit(saved);
+        recorded = 1; // The record has at least the first mark, and a later one is never lowered.
+        loaded.passTo(this);
+        rest();
+    }
+}

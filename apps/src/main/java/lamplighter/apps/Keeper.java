@@ -1,0 +1,70 @@
+package lamplighter.apps;
+
+import lamplighter.protocol.state.app.AppVolume;
+
+/** What keeps a box's volumes, and mounts them for its runs. All calls, both ways, are on the traffic thread. */
+public interface Keeper {
+    /** Reads the volume and fetches what is hot. That disturbs no owner. The listener is never called from within. */
+    Volume load(AppVolume stored, Listener listener);
+
+    /** One that an earlier agent loaded. */
+    Volume inherit(int handle, Listener listener);
+
+    /** A volume will probably be loaded soon. */
+    default void expect() {}
+
+    /** One loading of a volume. Once it has ended, orders do nothing. */
+    interface Volume {
+        int handle();
+
+        /** Shuts out every earlier owner. */
+        void open(long generation, long floor);
+
+        void save(long changes);
+
+        /** Answered by {@link Listener#measured}. */
+        void measure();
+
+        /** Saves what is left, and ends it. */
+        void close();
+
+        /** Ends it with no save. */
+        void abandon();
+
+        /** The last change that output waits for, even one that the app has only just made. It is out of reach once the volume has failed. */
+        long written();
+
+        /** The last change that is in the bucket. It is negative until the volume is opened. */
+        long saved();
+    }
+
+    interface Listener {
+        void loaded();
+
+        void opened(long mark);
+
+        void mounted();
+
+        /** A last save, of that many changes, has begun. */
+        void unmounted(long changes);
+
+        void saved(long mark);
+
+        /** @param memoryBytes what its tree of files takes in the keeper */
+        void measured(long memoryBytes);
+
+        /** The last word. */
+        void ended(Cause cause, String reason);
+    }
+
+    enum Cause {
+        /** As ordered. */
+        CLOSED,
+        /** Somebody else has opened it, or it had changed under a run that began before the opening. */
+        OVERTAKEN,
+        /** The head or an object is missing, corrupt or too old. */
+        STATE_LOST,
+        /** The keeper has died, or the box is short of something. */
+        FAILED
+    }
+}

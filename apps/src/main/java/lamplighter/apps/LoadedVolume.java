@@ -1,0 +1,328 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.state.app.AppVolume;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loading of a volume, and the gate for the output of the runs that mount it (rule 25). Whoever has output in hand takes {@link
+ * #written}, and lets the output go only once that {@link #isSaved}.
+ *
+ * <pre>
+ * LOADING -> LOADED -> OPENING -> OPEN      LOADING -> OPENING      any -> ENDED
+ * </pre>
+ *
+ * One save is asked for at a time, in its turn among the box's requests, and all who come meanwhile share the next.
+ */
+public final class LoadedVolume {
+    /** As long as a commit may take. */
+    static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+
+    private enum State {
+        LOADING,
+        LOADED,
+        OPENING,
+        OPEN,
+        ENDED
+    }
+
+    record End(Keeper.Cause cause, String reason) {}
+
+    /** As an agent passes it to its successor, while it is open. It is a stored format. */
+    public record Saved(int handle, AppVolume volume, boolean isMounted, long lastChanges) {}
+
+    /** Whoever it is open for. */
+    interface Holder {
+        /** Calls back once a save may be sent. Of those that wait, the one that was saved longest ago goes first. */
+        void awaitTurn(LocalTick lastSaved, Runnable turn);
+
+        /** It has ended, or more of it is saved. Those who waited for that have been told. */
+        void changed();
+
+        /** Whether another agent has taken over. */
+        boolean isRetired();
+    }
+
+    private final class Wait {
+        final BooleanSupplier isOver;
+        final Consumer<Boolean> outcome;
+        final Timer deadline = traffic.after(LONGEST_WAIT, () -> end(false));
+
+        Wait(BooleanSupplier isOver, Consumer<Boolean> outcome) {
+            this.isOver = isOver;
+            this.outcome = outcome;
+        }
+
+        void end(boolean succeeded) {
+            if (cancel()) {
+                outcome.accept(succeeded);
+            }
+        }
+
+        boolean cancel() {
+            deadline.cancel();
+            return waits.remove(this);
+        }
+    }
+
+    private final Scheduler traffic;
+    private final Keeper.Volume kept;
+    private final Set<Wait> waits = new LinkedHashSet<>();
+    private AppVolume volume;
+    private State state = State.LOADING;
+    private @Nullable Holder holder;
+    private @Nullable End end;
+    private long openedAt;
+    private boolean isMounted;
+
+    /** What the last save of the latest run must cover. */
+    private long lastChanges;
+
+    private long saved = -1;
+    private long wanted;
+    private long asked;
+    private boolean awaitsTurn;
+    private LocalTick askedAt = LocalTick.LONG_AGO;
+    private @Nullable LocalTick unsavedSince;
+    private long memoryBytes;
+
+    private LoadedVolume(Scheduler traffic, AppVolume volume, Function<Keeper.Listener, Keeper.Volume> source) {
+        this.traffic = traffic;
+        this.volume = volume;
+        kept = source.apply(new News());
+    }
+
+    static LoadedVolume load(Keeper keeper, AppVolume stored, Scheduler traffic) {
+        return new LoadedVolume(traffic, stored, news -> keeper.load(stored, news));
+    }
+
+    static LoadedVolume inherit(Keeper keeper, Saved saved, Scheduler traffic) {
+        var loaded = new LoadedVolume(traffic, saved.volume(), news -> keeper.inherit(saved.handle(), news));
+        loaded.state = State.OPEN;
+        loaded.isMounted = saved.isMounted();
+        loaded.lastChanges = saved.lastChanges();
+        return loaded;
+    }
+
+    Saved save() {
+        return new Saved(handle(), volume, isMounted, lastChanges);
+    }
+
+    /** What its keeper calls it. */
+    public int handle() {
+        return kept.handle();
+    }
+
+    /** With the latest mark that is known. */
+    AppVolume volume() {
+        return volume;
+    }
+
+    void passTo(Holder next) {
+        holder = next;
+        askForSave();
+    }
+
+    /** Does nothing the second time. */
+    void open(long generation, long floor) {
+        if (state.compareTo(State.OPENING) < 0) {
+            state = State.OPENING;
+            openedAt = generation;
+            volume = volume.savedUpTo(floor);
+            kept.open(generation, volume.mark());
+        }
+    }
+
+    /** Once it has nothing left to save, its keeper may still tidy the bucket. */
+    void close() {
+        if (isOpen() && isSettled()) {
+            kept.close();
+        } else {
+            kept.abandon();
+        }
+        ended(Keeper.Cause.CLOSED, "its box has closed it");
+    }
+
+    void measure() {
+        kept.measure();
+    }
+
+    /** What its tree of files took when it was last measured. */
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    // The gate.
+
+    long written() {
+        return kept.written();
+    }
+
+    boolean isSaved(long changes) {
+        return kept.saved() >= changes;
+    }
+
+    /**
+     * This and the other waits answer false if the volume ends first, or after {@link #LONGEST_WAIT}. They never answer from within, and
+     * those that are over together answer in order.
+     */
+    Timer awaitSaved(long changes, Consumer<Boolean> outcome) {
+        wanted = Math.max(wanted, changes);
+        if (unsavedSince == null && !isSaved(changes)) {
+            unsavedSince = traffic.now();
+        }
+        askForSave();
+        saved = kept.saved();
+        return await(() -> saved >= changes, outcome);
+    }
+
+    void awaitLoaded(Consumer<Boolean> outcome) {
+        var _ = await(() -> state != State.LOADING && state != State.ENDED, outcome);
+    }
+
+    void awaitOpen(Consumer<Boolean> outcome) {
+        var _ = await(this::isOpen, outcome);
+    }
+
+    /** Its keeper makes the last save unasked. */
+    void awaitSettled(Consumer<Boolean> outcome) {
+        var _ = await(this::isSettled, outcome);
+    }
+
+    private Timer await(BooleanSupplier isOver, Consumer<Boolean> outcome) {
+        if (isOver.getAsBoolean() || end != null) {
+            traffic.execute(this::review);
+        }
+        var wait = new Wait(isOver, outcome);
+        waits.add(wait);
+        return () -> {
+            var _ = wait.cancel();
+        };
+    }
+
+    private void askForSave() {
+        if (holder != null && isOpen() && !awaitsTurn && isSaved(asked) && !isSaved(wanted)) {
+            awaitsTurn = true;
+            holder.awaitTurn(askedAt, () -> {
+                awaitsTurn = false;
+                asked = wanted;
+                askedAt = traffic.now();
+                kept.save(asked);
+            });
+        }
+    }
+
+    private void review() {
+        askForSave();
+        // The keeper's counters may rise meanwhile, and a later commit must not overtake an earlier one.
+        saved = kept.saved();
+        for (Wait wait : List.copyOf(waits)) {
+            boolean succeeds = wait.isOver.getAsBoolean();
+            if (succeeds || end != null) {
+                wait.end(succeeds);
+            }
+        }
+        if (holder != null) {
+            holder.changed();
+        }
+    }
+
+    private void ended(Keeper.Cause cause, String reason) {
+        if (end == null) {
+            state = State.ENDED;
+            end = new End(cause, reason);
+            review();
+        }
+    }
+
+    // Questions.
+
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    /** Whether the next agent has it, and makes the commits that were waiting here. */
+    boolean isPassedOn() {
+        return holder != null && holder.isRetired();
+    }
+
+    boolean mayBeOpenedAt(long generation) {
+        return end == null && (state.compareTo(State.OPENING) < 0 || openedAt == generation);
+    }
+
+    /** Whether no run has it mounted, and all that any wrote is in the bucket. */
+    boolean isSettled() {
+        return !isMounted && isSaved(Math.max(lastChanges, written()));
+    }
+
+    /** Whether anything was written since it was opened. */
+    boolean hasChanged() {
+        return kept.saved() > 0;
+    }
+
+    /** For how long output has waited with no save. */
+    Duration stuckFor() {
+        return unsavedSince == null || end != null
+                ? Duration.ZERO
+                : traffic.now().since(unsavedSince);
+    }
+
+    /** Null until it has ended. */
+    @Nullable
+    End end() {
+        return end;
+    }
+
+    private final class News implements Keeper.Listener {
+        @Override
+        public void loaded() {
+            state = state == State.LOADING ? State.LOADED : state;
+            review();
+        }
+
+        @Override
+        public void opened(long mark) {
+            state = state == State.OPENING ? State.OPEN : state;
+            saved(mark);
+            measure();
+        }
+
+        @Override
+        public void mounted() {
+            isMounted = true;
+        }
+
+        @Override
+        public void unmounted(long changes) {
+            isMounted = false;
+            lastChanges = changes;
+            review();
+        }
+
+        @Override
+        public void saved(long mark) {
+            volume = volume.savedUpTo(mark);
+            unsavedSince = isSaved(wanted) ? null : traffic.now();
+            review();
+        }
+
+        @Override
+        public void measured(long bytes) {
+            memoryBytes = bytes;
+        }
+
+        @Override
+        public void ended(Keeper.Cause cause, String reason) {
+            LoadedVolume.this.ended(cause, reason);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package lamplighter.box.apps;
+
+import java.util.function.Consumer;
+import lamplighter.apps.Keeper;
+import lamplighter.keeper.Counters;
+import lamplighter.keeper.FromKeeper;
+import lamplighter.keeper.ToKeeper;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.runner.volumes.KeeperLink;
+
+/** The keeper's process, which the guard runs. */
+record GuardedKeeper(KeeperLink link) implements Keeper {
+    @Override
+    public Volume load(AppVolume stored, Listener listener) {
+        var volume = new Linked(link, listener);
+        volume.handle = link.load(stored.id(), stored.bucket(), stored.mark(), volume);
+        return volume;
+    }
+
+    @Override
+    public Volume inherit(int handle, Listener listener) {
+        var volume = new Linked(link, listener);
+        volume.handle = handle;
+        volume.counters = link.counters(handle);
+        link.listen(handle, volume);
+        return volume;
+    }
+
+    @Override
+    public void expect() {
+        link.expect();
+    }
+
+    private static final class Linked implements Volume, Consumer<FromKeeper> {
+        private final KeeperLink link;
+        private final Listener listener;
+        private int handle;
+
+        /** Kept past the volume's end, since a slow client may still be taking a reply whose writes were saved. */
+        private Counters counters = Counters.FAILED;
+
+        Linked(KeeperLink link, Listener listener) {
+            this.link = link;
+            this.listener = listener;
+        }
+
+        @Override
+        public void accept(FromKeeper news) {
+            if (!(news instanceof FromKeeper.Ended)) {
+                counters = link.counters(handle);
+            }
+            switch (news) {
+                case FromKeeper.Loaded _ -> listener.loaded();
+                case FromKeeper.Opened opened -> listener.opened(opened.mark());
+                case FromKeeper.Mounted _ -> listener.mounted();
+                case FromKeeper.Unmounted unmounted -> listener.unmounted(unmounted.changes());
+                case FromKeeper.Saved saved -> listener.saved(saved.mark());
+                case FromKeeper.Status status -> listener.measured(status.memoryBytes());
+                case FromKeeper.Ended ended -> listener.ended(causeOf(ended), ended.reason());
+                default -> {} // For the guard.
+            }
+        }
+
+        private static Cause causeOf(FromKeeper.Ended ended) {
+            return switch (ended.cause()) {
+                case CLOSED, ABANDONED -> Cause.CLOSED;
+                case SUPERSEDED, OUTDATED -> Cause.OVERTAKEN;
+                case STATE_LOST -> Cause.STATE_LOST;
+                case FAILED -> Cause.FAILED;
+            };
+        }
+
+        @Override
+        public int handle() {
+            return handle;
+        }
+
+        @Override
+        public void open(long generation, long floor) {
+            link.send(new ToKeeper.Open(handle, generation, floor));
+        }
+
+        @Override
+        public void save(long changes) {
+            link.send(new ToKeeper.Save(handle, changes));
+        }
+
+        @Override
+        public void measure() {
+            link.send(new ToKeeper.Ask(handle));
+        }
+
+        @Override
+        public void close() {
+            link.send(new ToKeeper.Close(handle));
+        }
+
+        @Override
+        public void abandon() {
+            link.send(new ToKeeper.Abandon(handle));
+        }
+
+        @Override
+        public long written() {
+            return counters.written();
+        }
+
+        @Override
+        public long saved() {
+            return counters.saved();
+        }
+    }
+}

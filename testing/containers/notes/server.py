@@ -1,0 +1,73 @@
+"""Keeps notes under /data in three ways, and never syncs: in SQLite with a WAL, in SQLite with a journal, and as plain files.
+
+POST /KIND/NOTE adds one. GET /KIND lists them, one a line. GET /box names the box, and GET /log writes to /data/visits.log.
+"""
+
+import os
+import signal
+import sqlite3
+import sys
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+DATA = Path("/data")
+FILES = DATA / "files"
+LOCK = threading.Lock()
+
+
+def database(mode: str) -> sqlite3.Connection:
+    connection = sqlite3.connect(DATA / f"{mode}.db", check_same_thread=False, isolation_level=None)
+    connection.execute(f"pragma journal_mode={mode}")
+    connection.execute("pragma synchronous=off")
+    connection.execute("create table if not exists notes (note text primary key, filler blob)")
+    return connection
+
+
+FILES.mkdir(parents=True, exist_ok=True)
+DATABASES = {mode: database(mode) for mode in ("wal", "delete")}
+
+
+def add(kind: str, note: str) -> None:
+    if kind == "files":
+        (DATA / "draft").write_text(note)
+        (DATA / "draft").rename(FILES / note)
+    else:
+        DATABASES[kind].execute("insert into notes values (?, randomblob(500))", (note,))
+
+
+def notes(kind: str) -> list[str]:
+    if kind == "files":
+        return [file.read_text() for file in FILES.iterdir()]
+    verdict = DATABASES[kind].execute("pragma integrity_check").fetchone()[0]
+    return [row[0] for row in DATABASES[kind].execute("select note from notes")] if verdict == "ok" else [verdict]
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        _, kind, note = self.path.split("/")
+        with LOCK:
+            add(kind, note)
+        self.answer("")
+
+    def do_GET(self) -> None:
+        kind = self.path.strip("/")
+        if kind == "log":
+            with (DATA / "visits.log").open("a") as log:
+                log.write("a visit\n")
+        with LOCK:
+            lines = notes(kind) if kind in ("files", *DATABASES) else [os.environ["LAMPLIGHTER_BOX"]]
+        self.answer("\n".join(lines))
+
+    def answer(self, text: str) -> None:
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(text)))
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()
