@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /** Hears what happens to a box's apps, for its log and its metrics. */
 public interface AppEvents {
@@ -18,6 +19,12 @@ public interface AppEvents {
     default void failed(String app, String why, Duration pause) {}
 
     default void hung() {}
+
+    /** This box expects to take it over. */
+    default void noticed(String app) {}
+
+    /** As its standing heir, this box has its image, or has failed to fetch that. */
+    default void standsBy(String app, Optional<String> failure) {}
 
     default void prepared(String app, Duration took) {}
 

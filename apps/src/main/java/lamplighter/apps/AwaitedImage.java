@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
@@ -59,25 +60,26 @@ final class AwaitedImage {
         return pinned;
     }
 
-    void fetch(Cores cores, Consumer<String> failed) {
+    void fetch(Cores cores, Urgency urgency, Consumer<String> failed) {
         state = State.FETCHING;
         Runnable ended = cores.addFetch(version.imageSource());
-        requireNonNull(images).fetch(tenure.app(), version, digest -> pinned = version.pinnedTo(digest), failure -> {
-            ended.run();
-            if (failure.isPresent()) {
-                become(State.ABSENT);
-                failed.accept(failure.get());
-            } else if (pinned.equals(version)) {
-                become(State.AT_HAND);
-            } else {
-                tenure.pin(
-                        pinned,
-                        stored -> traffic.execute(() -> {
-                            pinned = stored;
-                            become(State.AT_HAND);
-                        }));
-            }
-        });
+        requireNonNull(images)
+                .fetch(tenure.app(), version, urgency, digest -> pinned = version.pinnedTo(digest), failure -> {
+                    ended.run();
+                    if (failure.isPresent()) {
+                        become(State.ABSENT);
+                        failed.accept(failure.get());
+                    } else if (pinned.equals(version)) {
+                        become(State.AT_HAND);
+                    } else {
+                        tenure.pin(
+                                pinned,
+                                stored -> traffic.execute(() -> {
+                                    pinned = stored;
+                                    become(State.AT_HAND);
+                                }));
+                    }
+                });
     }
 
     private void become(State next) {

@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
+import lamplighter.protocol.agent.slots.AwakeApp;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.NextRun;
@@ -28,6 +30,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
@@ -62,6 +65,7 @@ public final class HostedApps implements Apps {
     private volatile boolean halted;
     private volatile boolean unreachable;
     private volatile List<AppLoad> load = List.of();
+    private volatile List<AwakeApp> awake = List.of();
     private volatile Usage usage = Usage.NONE;
     private volatile LocalTick surveyedAt = LocalTick.LONG_AGO;
     private boolean surveying;
@@ -184,6 +188,8 @@ public final class HostedApps implements Apps {
     public void passOn() {
         halted = true;
         box.retired = true;
+        Optional.ofNullable(host.preparer())
+                .ifPresent(preparer -> preparer.reserve().passOn());
         appsBySlot.values().forEach(SlotApps::passOn);
     }
 
@@ -225,6 +231,12 @@ public final class HostedApps implements Apps {
         surveyedAt = traffic.now();
         load = AppLoad.worthListing(all);
         darkOrphans.surveyed(appsBySlot.values().stream().anyMatch(SlotApps::hasDarkOrphan));
+        if (needsPreparedTakers()) {
+            awake = appsBySlot.values().stream()
+                    .flatMap(SlotApps::awake)
+                    .sorted(Comparator.comparingInt(app -> -app.load().perMinute()))
+                    .toList();
+        }
         surveying = false;
         if (!appsBySlot.isEmpty()) {
             surveyLater();
@@ -275,11 +287,42 @@ public final class HostedApps implements Apps {
 
     @Override
     public void prepare(Notice notice, Consumer<Optional<String>> prepared) {
-        if (AppName.isValid(notice.app().name()) && box.objectionTo(notice.definition()) == null) {
+        // A command that changes where an app may run moves it first.
+        if (AppName.isValid(notice.app().name())
+                && (notice.planned() || box.objectionTo(notice.definition()) == null)) {
+            host.events().noticed(notice.app().name());
             traffic.execute(() -> box.arrivals.add(notice, prepared));
         } else {
             prepared.accept(Optional.empty()); // It will not run here, and needs nothing.
         }
+    }
+
+    @Override
+    public boolean needsPreparedTakers() {
+        return host.preparer() != null;
+    }
+
+    @Override
+    public Duration prepareLead() {
+        Preparer preparer = host.preparer();
+        return preparer == null ? Duration.ZERO : preparer.lead();
+    }
+
+    @Override
+    public void keepImages(List<AppImage> mostWantedFirst) {
+        Optional.ofNullable(host.preparer())
+                .ifPresent(preparer -> traffic.execute(() -> preparer.reserve().keep(mostWantedFirst)));
+    }
+
+    @Override
+    public Map<String, Boolean> keptImages() {
+        Preparer preparer = host.preparer();
+        return preparer == null ? Map.of() : preparer.reserve().fetched();
+    }
+
+    @Override
+    public List<AwakeApp> awake() {
+        return awake;
     }
 
     @Override

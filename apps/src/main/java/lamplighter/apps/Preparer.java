@@ -11,11 +11,13 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.Notice;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -24,13 +26,13 @@ import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the prepare step for apps that the box expects to inherit, the busiest first, with what its starts leave of the
- * machine. An app is never prepared while it runs here, and never starts while it is being prepared. A failure is only
- * logged: the app fetches what it lacks.
+ * Fetches the images of apps that the box expects to inherit, or runs the operator's prepare step for them: orphans first, and then the
+ * busiest. A step takes only what starts leave of the machine. It never runs while its app does, and the app does not start meanwhile.
+ * After a failure, an app that comes here anyway fetches what it lacks.
  */
 public final class Preparer {
-    /** Long enough for the heir to hear of a planned move, and for a quick fetch. */
-    public static final Duration DEFAULT_HEAD_START = Duration.ofSeconds(3);
+    /** As long as a box may wait for its turn to shut down, so that this adds nothing to its longest stop. */
+    public static final Duration DEFAULT_LEAD = Duration.ofMinutes(2);
 
     /** Beyond this, apps go unprepared. */
     private static final int MOST_QUEUED = 512;
@@ -39,23 +41,32 @@ public final class Preparer {
     @FunctionalInterface
     public interface Step {
         /** Must not block. Later, on the traffic thread and within a time limit, {@code ended} gets any failure. */
-        void run(AppRef app, Definition definition, Consumer<Optional<String>> ended);
+        void run(AppRef app, Definition definition, Urgency urgency, Consumer<Optional<String>> ended);
     }
 
     /** A {@link Step} for an image. Before it ends, {@code resolved} gets the image's digest, if that has one. */
     @FunctionalInterface
     public interface Fetch {
-        void fetch(AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended);
+        void fetch(
+                AppRef app,
+                Definition definition,
+                Urgency urgency,
+                Consumer<String> resolved,
+                Consumer<Optional<String>> ended);
 
         /** Finds out, without asking a registry, whether a run would need no fetch. It may answer from within. */
         default void look(AppRef app, Definition definition, Consumer<Boolean> isAtHand) {
             isAtHand.accept(true);
         }
+
+        /** Has the images with those digests outlast others, the first longest. It replaces the last list, and fetches nothing. */
+        default void keep(List<String> digests) {}
     }
 
     private static final class Job {
         final Notice notice;
         Consumer<Optional<String>> ended;
+        boolean awaitsTurn;
 
         Job(Notice notice, Consumer<Optional<String>> ended) {
             this.notice = notice;
@@ -70,14 +81,19 @@ public final class Preparer {
             return notice.definition();
         }
 
+        Urgency urgency() {
+            return notice.planned() ? Urgency.PLANNED : Urgency.ORPHAN;
+        }
+
         int perMinute() {
             return notice.load().perMinute();
         }
     }
 
-    private final Step step;
+    private final @Nullable Step step;
+    private final ImageReserve reserve;
     private final Fetch imageOnly;
-    private final Duration headStart;
+    private final Duration lead;
     private final Scheduler traffic;
     private final AppEvents events;
     private final Map<AppRef, Job> queued = new LinkedHashMap<>();
@@ -92,15 +108,20 @@ public final class Preparer {
     private Timer nextTurn = Timer.NONE;
 
     /**
-     * @param step fetches an app's code and data
+     * @param step fetches an app's code and data. Null if its image is all that it needs.
      * @param imageOnly is for a deploy, during which the app may run or start
      */
-    public Preparer(Step step, Fetch imageOnly, Duration headStart, Scheduler traffic, AppEvents events) {
+    public Preparer(@Nullable Step step, Fetch imageOnly, Duration lead, Scheduler traffic, AppEvents events) {
         this.events = events;
         this.step = step;
         this.imageOnly = imageOnly;
-        this.headStart = headStart;
+        this.lead = lead;
         this.traffic = traffic;
+        reserve = new ImageReserve(imageOnly, traffic, events);
+    }
+
+    ImageReserve reserve() {
+        return reserve;
     }
 
     Fetch images() {
@@ -111,9 +132,9 @@ public final class Preparer {
         starts = queue;
     }
 
-    /** How long this box goes on serving an awake app before a planned move, so that its heir can prepare. */
-    Duration headStart() {
-        return headStart;
+    /** The longest that this box serves on for its heirs to prepare, once it has been asked to stop. */
+    Duration lead() {
+        return lead;
     }
 
     /** @param ended gets any failure, unless the app is called off, has another notice, or is woken first */
@@ -126,7 +147,22 @@ public final class Preparer {
         } else if (queued.size() >= MOST_QUEUED) {
             ended.accept(Optional.of("too many others are waiting to be prepared"));
         } else {
-            queued.put(notice.app(), new Job(notice, ended));
+            var job = new Job(notice, ended);
+            queued.put(job.app(), job);
+            if (step == null) {
+                imageOnly.look(job.app(), job.definition(), isAtHand -> looked(job, isAtHand));
+            } else {
+                looked(job, false);
+            }
+        }
+    }
+
+    /** An image that is at hand needs no turn, so a registry that hangs delays no failover that does not need it. */
+    private void looked(Job job, boolean isAtHand) {
+        job.awaitsTurn = true;
+        if (isAtHand && queued.remove(job.app(), job)) {
+            run(job);
+        } else {
             runQueued();
         }
     }
@@ -140,7 +176,7 @@ public final class Preparer {
     void fetchForDeploy(AppRef app, Definition definition, Consumer<Optional<String>> ended) {
         Runnable fetch = () -> {
             fetching.add(definition.imageSource());
-            imageOnly.fetch(app, definition, _ -> {}, failure -> {
+            imageOnly.fetch(app, definition, Urgency.PLANNED, _ -> {}, failure -> {
                 fetched(definition);
                 ended.accept(failure);
             });
@@ -199,20 +235,22 @@ public final class Preparer {
     private @Nullable Job busiest(StartQueue turns) {
         Map<String, Boolean> hasPlace = new HashMap<>();
         return queued.values().stream()
-                .filter(job -> !isPreparing(job.app()))
+                .filter(job -> job.awaitsTurn && !isPreparing(job.app()))
                 .filter(job -> hasPlace.computeIfAbsent(
-                        job.definition().imageSource(), source -> turns.mayPrepare(source, fetching.count(source))))
-                .max(Comparator.comparingInt(Job::perMinute))
+                        job.definition().imageSource(),
+                        source -> step == null
+                                ? turns.cores().mayFetch(source, fetching.count(source))
+                                : turns.mayPrepare(source, fetching.count(source))))
+                .min(Comparator.comparing(Job::urgency).thenComparingInt(job -> -job.perMinute()))
                 .orElse(null);
     }
 
     private void run(Job job) {
         AppRef app = job.app();
         LocalTick began = traffic.now();
-        running.put(app, job);
         fetching.add(job.definition().imageSource());
-        step.run(app, job.definition(), failure -> {
-            running.remove(app);
+        Consumer<Optional<String>> ended = failure -> {
+            running.remove(app, job);
             if (failure.isPresent()) {
                 end(job, failure.get());
             } else {
@@ -220,7 +258,13 @@ public final class Preparer {
                 job.ended.accept(failure);
             }
             fetched(job.definition());
-        });
+        };
+        if (step == null) {
+            imageOnly.fetch(app, job.definition(), job.urgency(), _ -> {}, ended);
+        } else {
+            running.put(app, job);
+            step.run(app, job.definition(), job.urgency(), ended);
+        }
     }
 
     private void end(Job job, String failure) {

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.AwakeApp;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Tenure;
@@ -63,7 +64,7 @@ final class SlotApps {
     private final Map<AppTenure, App> stoppedFirst = new LinkedHashMap<>();
 
     private @Nullable QuietMoment slowAppsWait;
-    private Timer headStart = Timer.NONE;
+    private Timer slowAppsTick = Timer.NONE;
     private boolean leaving;
     private volatile int awake;
 
@@ -191,6 +192,17 @@ final class SlotApps {
                 .anyMatch(app -> app.wants.has(Want.FAILOVER) && app.isWanted() && app.trouble() == null);
     }
 
+    Stream<AwakeApp> awake() {
+        return apps.entrySet().stream()
+                .flatMap(app -> app.getValue().app.phase() instanceof Phase.Awake phase
+                                && app.getValue().app.trouble() == null
+                        ? Stream.of(new AwakeApp(
+                                app.getKey().app(),
+                                phase.run().definition(),
+                                app.getValue().load(app.getKey(), timeouts.drain(), scheduler.now())))
+                        : Stream.empty());
+    }
+
     /** A read of its state may be under way. No handover would stop the run that followed, and the next visitor would start another. */
     private void forget(AppTenure app, AppUsage usage) {
         usage.app.leave();
@@ -247,13 +259,10 @@ final class SlotApps {
                     _ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
             awaitOrCancel(handover, quiet);
         };
-        Runnable begin = unreachable ? awaitAll : () -> stopSlowAppsFirst(urgent, quiet, awaitAll);
-        Preparer preparer = box.host.preparer();
-        // An app that fails here must not go on failing for the sake of a quicker start elsewhere.
-        if (preparer == null || unreachable || apps.values().stream().anyMatch(usage -> usage.app.trouble() != null)) {
-            begin.run();
+        if (unreachable) {
+            awaitAll.run();
         } else {
-            headStart = scheduler.after(preparer.headStart(), begin);
+            stopSlowAppsFirst(urgent, quiet, awaitAll);
         }
     }
 
@@ -308,7 +317,7 @@ final class SlotApps {
             stoppedFirst.values().forEach(App::stop);
         }
         if (stoppedFirst.values().stream().anyMatch(App::isAwake)) {
-            headStart = scheduler.after(CUT_TICK, () -> awaitSlowApps(wait, then));
+            slowAppsTick = scheduler.after(CUT_TICK, () -> awaitSlowApps(wait, then));
         } else {
             then.run();
         }
@@ -341,7 +350,7 @@ final class SlotApps {
     }
 
     void cancelQuiet() {
-        headStart.cancel();
+        slowAppsTick.cancel();
         stoppedFirst.values().forEach(App::stay);
         stoppedFirst.clear();
         if (slowAppsWait != null) {
@@ -470,7 +479,7 @@ final class SlotApps {
 
     private void leave() {
         apps.values().forEach(usage -> usage.app.leave());
-        headStart.cancel();
+        slowAppsTick.cancel();
         stoppedFirst.clear();
         waits.forEach(QuietMoment::cancel);
         turnAwayUnseen(_ -> true, Refusal.MOVING);

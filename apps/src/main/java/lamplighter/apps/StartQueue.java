@@ -155,7 +155,7 @@ public final class StartQueue {
         // For the box's own image, only the guard judges the disk.
         if (app.nextVersion().image().isEmpty() || hasDiskForFetch(0)) {
             LocalTick began = traffic.now();
-            image.fetch(cores, why -> {
+            image.fetch(cores, app.demand.urgency(), why -> {
                 if (images.remove(app, image) && image.isOf(app.nextVersion())) {
                     app.foundNoImage(why, began);
                 }

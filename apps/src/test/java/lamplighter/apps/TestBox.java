@@ -24,6 +24,7 @@ import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -81,7 +82,7 @@ final class TestBox implements Machine, Tenure, Gate {
     }
 
     private Preparer.Step fetching(String what) {
-        return (app, definition, ended) -> {
+        return (app, definition, _, ended) -> {
             fetched.add(what + app.name());
             if (hangs(definition)) {
                 return;
@@ -94,11 +95,15 @@ final class TestBox implements Machine, Tenure, Gate {
     private final class Images implements Preparer.Fetch {
         @Override
         public void fetch(
-                AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+                AppRef app,
+                Definition definition,
+                Urgency urgency,
+                Consumer<String> resolved,
+                Consumer<Optional<String>> ended) {
             if (definition.lacksDigest()) {
                 resolved.accept("fetched");
             }
-            fetching("image of ").run(app, definition, ended);
+            fetching("image of ").run(app, definition, urgency, ended);
         }
 
         @Override

@@ -34,8 +34,9 @@ final class WakeOptions {
             names = "--prepare-lead",
             paramLabel = "D",
             converter = Durations.Converter.class,
-            description = "With --app-prepare: how long a planned move waits for the heir to prepare (default: 3s).")
-    private Duration prepareLead = Preparer.DEFAULT_HEAD_START;
+            description =
+                    "After SIGTERM, the longest that apps serve on while their heirs fetch their images or run --app-prepare (default: 2m).")
+    private Duration prepareLead = Preparer.DEFAULT_LEAD;
 
     @Option(
             names = "--max-starts",
@@ -82,8 +83,10 @@ final class WakeOptions {
             throws IOException {
         Duration startTimeout = runner.startTimeout();
         var events = new AppLog(metrics);
-        Preparer preparer =
-                runner.prepares() ? new Preparer(launcher::prepare, launcher, prepareLead, traffic, events) : null;
+        Preparer preparer = runner.prepares()
+                ? new Preparer(
+                        runner.prepare() == null ? null : launcher::prepare, launcher, prepareLead, traffic, events)
+                : null;
         var starts = new StartQueue(launcher.machine(), maxStarts, traffic);
         return new AppHost(
                 HttpRun.startedBy(launcher, traffic, uploads),

@@ -30,6 +30,7 @@ import lamplighter.node.BootClock;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.secrets.SecretKeys;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -269,14 +270,19 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     }
 
     /** As {@link GuardLink#prepare}. The step gets no port, generation or token. */
-    public void prepare(AppRef app, Definition definition, Consumer<Optional<String>> ended) {
-        prepare(app, definition, false, _ -> {}, ended);
+    public void prepare(AppRef app, Definition definition, Urgency urgency, Consumer<Optional<String>> ended) {
+        prepare(app, definition, urgency, false, _ -> {}, ended);
     }
 
     /** The same, without the program of {@code --app-prepare}. It opens no secret, so that a failure is the image's. */
     @Override
-    public void fetch(AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
-        prepare(app, onlyImageOf(definition), true, resolved, ended);
+    public void fetch(
+            AppRef app,
+            Definition definition,
+            Urgency urgency,
+            Consumer<String> resolved,
+            Consumer<Optional<String>> ended) {
+        prepare(app, onlyImageOf(definition), urgency, true, resolved, ended);
     }
 
     @Override
@@ -308,11 +314,13 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     private void prepare(
             AppRef app,
             Definition definition,
+            Urgency urgency,
             boolean imageOnly,
             Consumer<String> resolved,
             Consumer<Optional<String>> ended) {
         try {
-            guard.prepare(newRun(app, specOf(app, definition), 0, Map.of()), imageOnly, resolved, ended);
+            guard.prepare(
+                    newRun(app, specOf(app, definition), 0, Map.of()).withUrgency(urgency), imageOnly, resolved, ended);
         } catch (SecretKeys.Unopened e) {
             guard.refuse(
                     RunListener.ofPreparation(resolved, ended), Ending.unavailable(requireNonNull(e.getMessage())));

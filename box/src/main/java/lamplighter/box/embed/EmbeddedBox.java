@@ -326,9 +326,9 @@ public final class EmbeddedBox implements AutoCloseable {
                                     ? null
                                     : new Preparer(
                                             InProcessLauncher.preparing(prepare, timeouts.start(), traffic),
-                                            (_, _, _, ended) -> traffic.execute(
+                                            (_, _, _, _, ended) -> traffic.execute(
                                                     () -> ended.accept(Optional.empty())), // It has no images.
-                                            Preparer.DEFAULT_HEAD_START,
+                                            Preparer.DEFAULT_LEAD,
                                             traffic,
                                             new AppLog(metrics)),
                             timeouts.start(),

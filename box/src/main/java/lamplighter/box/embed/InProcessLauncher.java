@@ -53,7 +53,7 @@ final class InProcessLauncher implements Launcher {
     }
 
     static Preparer.Step preparing(EmbeddedApp.PrepareById step, Duration timeout, Executor traffic) {
-        return (app, _, ended) -> {
+        return (app, _, _, ended) -> {
             var outcome = new CompletableFuture<Optional<String>>();
             Thread thread = Thread.ofVirtual().name("prepare " + app).start(() -> {
                 try {

@@ -69,7 +69,6 @@ public final class AppFixture implements Launcher, AutoCloseable {
     Duration hangTimeout = LONG;
     Duration drainTimeout = LONG;
     Preparer.Step prepare;
-    Duration prepareLead = Duration.ZERO;
 
     volatile Duration edgesReplyTimeout = Duration.ofMinutes(1);
     volatile boolean patient = true;
@@ -206,8 +205,8 @@ public final class AppFixture implements Launcher, AutoCloseable {
                         ? null
                         : new Preparer(
                                 prepare,
-                                (app, definition, _, ended) -> prepare.run(app, definition, ended),
-                                prepareLead,
+                                (app, definition, urgency, _, ended) -> prepare.run(app, definition, urgency, ended),
+                                Preparer.DEFAULT_LEAD,
                                 traffic,
                                 new AppLog(metrics)),
                 startTimeout,

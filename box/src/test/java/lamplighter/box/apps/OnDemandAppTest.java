@@ -328,7 +328,7 @@ class OnDemandAppTest {
     @Test
     void anAppStartsOnlyAfterItsPrepareStepHasEndedEvenInFailure() throws Exception {
         var preparing = new CompletableFuture<Consumer<Optional<String>>>();
-        fixture.prepare = (_, _, ended) -> preparing.complete(ended);
+        fixture.prepare = (_, _, _, ended) -> preparing.complete(ended);
         var notice = new Notice(
                 FakeTenure.ref("shop"),
                 new Owner("other", "silent", 2, 1),

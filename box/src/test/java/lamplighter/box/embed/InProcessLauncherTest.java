@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import lamplighter.box.apps.FakeTenure;
 import lamplighter.box.apps.Launcher;
 import lamplighter.node.secrets.SecretKeys;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.RunListener;
@@ -132,7 +133,7 @@ class InProcessLauncherTest {
         };
 
         InProcessLauncher.preparing(endless, Duration.ofMillis(50), Runnable::run)
-                .run(FakeTenure.ref("shop"), Definition.NONE, outcome::complete);
+                .run(FakeTenure.ref("shop"), Definition.NONE, Urgency.PLANNED, outcome::complete);
 
         assertThat(outcome.get()).contains("did not finish in time");
         interrupted.await();

@@ -3,6 +3,7 @@ package lamplighter.protocol.agent;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.Holdings;
 import lamplighter.protocol.kernel.Context;
@@ -41,6 +42,7 @@ final class Drain {
         this.incarnation = incarnation;
         this.over = over;
         began = context.now();
+        Optional.ofNullable(incarnation.holdings()).ifPresent(Holdings::askedToStop);
     }
 
     void proceed() {

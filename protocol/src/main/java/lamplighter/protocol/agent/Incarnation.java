@@ -33,6 +33,7 @@ import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
+import lamplighter.protocol.state.link.HeirNote;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
@@ -519,6 +520,12 @@ final class Incarnation {
         public void changed(int slot) {
             edgeSessions.slotChanged(slot);
         }
+
+        @Override
+        public void sendToMember(int number, HeirNote note) {
+            String edge = edgeSessions.heardLast();
+            edgeSessions.send(linked -> linked.equals(edge), new ToEdge.ForMember(number, note));
+        }
     }
 
     private final class ForEdgeSessions implements EdgeSessions.Source {
@@ -599,6 +606,12 @@ final class Incarnation {
                 case ToBox.BeatQuery _ -> vouching.beatWanted(edge);
                 case ToBox.Withdrawal withdrawal -> warden.withdrawn(edge, withdrawal);
                 case ToBox.Silent silent -> warden.reportedSilent(edge, silent.box());
+                case ToBox.Unanswering unanswering -> warden.reportedUnanswering(unanswering.box());
+                case ToBox.FromMember passed -> {
+                    if (holdings != null) {
+                        holdings.heard(passed.from(), passed.note());
+                    }
+                }
                 case ToBox.Dropped dropped -> heardOfDrop(dropped);
                 case ToBox.Hello _, ToBox.CatalogQuery _ -> {}
             }

@@ -46,6 +46,9 @@ final class BoxSession {
         /** The box has fallen silent. */
         void suspected(BoxSession session);
 
+        /** The silence has lasted for longer than a busy box's pauses do. */
+        void stayedSilent(BoxSession session);
+
         /** The box answers again, or its lease runs again. */
         void revived();
 
@@ -176,7 +179,11 @@ final class BoxSession {
             return;
         }
         boolean wasSuspected = silence.isSuspected();
+        boolean wasLasting = silence.isLasting();
         silence.tick(pacer.extraTicks());
+        if (silence.isLasting() && !wasLasting && wasEverReached()) {
+            listener.stayedSilent(this);
+        }
         if (silence.isSuspected() && !wasSuspected) {
             listener.suspected(this);
         } else if (wasSuspected && !silence.isSuspected()) {

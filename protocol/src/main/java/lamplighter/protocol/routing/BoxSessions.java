@@ -185,9 +185,7 @@ final class BoxSessions {
     }
 
     void tellWardens(ToBox message) {
-        if (roster.settings().witness()) {
-            wardens.in(roster).forEach(warden -> tell(warden, message));
-        }
+        wardens.in(roster).forEach(warden -> tell(warden, message));
     }
 
     private void hintThoseConcerned(Roster before, Roster next) {
@@ -198,6 +196,7 @@ final class BoxSessions {
             concerned.add(move.to());
         }
         next.standbysSince(before).forEach(slot -> concerned.add(next.standbyNumber(slot)));
+        before.standbysSince(next).forEach(slot -> concerned.add(before.standbyNumber(slot))); // They are called off.
         next.touchedSince(before).forEach(slot -> concerned.add(next.heirNumber(slot)));
         if (next.halt() != null) {
             next.members().forEach(member -> concerned.add(member.number()));

@@ -102,7 +102,11 @@ public final class ControlPlane {
                         new ToBox.Hello(member.incarnation(), run, profile.pool()),
                         events),
                 this::left);
-        witness = new Witness(context, follower, disk, sessions::tell, sessions::tellWardens);
+        witness = new Witness(context, follower, disk, sessions::tell, message -> {
+            if (sessions.roster().settings().witness()) {
+                sessions.tellWardens(message);
+            }
+        });
         keeper = new RouteKeeper(context, disk, follower, catalog, publisher, sessions::callAll);
         demand = new Demand(context, routes, sessions);
         relay = new RosterRelay(follower, sessions, seen);
@@ -325,6 +329,11 @@ public final class ControlPlane {
                     Event.BOX_SUSPECTED,
                     "holding the requests for %s, which is silent".formatted(session.member.box()));
             upstreams.recall(session.member);
+        }
+
+        @Override
+        public void stayedSilent(BoxSession session) {
+            sessions.tellWardens(new ToBox.Unanswering(session.member.box()));
         }
 
         @Override

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries wardens' receipts to the boxes (rule 13). They come over a link that is pinned to their signer's key, so the edge
- * checks no signature itself.
+ * checks no signature itself. It also carries notes between owners and their standing heirs.
  */
 final class RosterRelay {
     private record Newest(Receipt.Revision signed, RosterUpdate update) {}
@@ -46,6 +46,8 @@ final class RosterRelay {
                 update.receipt().read(Receipt.Revision.class, head).ifPresent(signed -> written(signed, update));
             case ToEdge.Sealed(var receipt) ->
                 receipt.read(Receipt.Seals.class, head).ifPresent(seals -> tellHeirs(seals, receipt));
+            case ToEdge.ForMember(var to, var note) ->
+                sessions.tell(List.of(to), new ToBox.FromMember(from.member.number(), note));
             case ToEdge.RosterQuery query -> {
                 if (!query.withMark() && (newest == null || newest.signed.epoch() < head.epoch())) {
                     askedTooSoon.add(from);

@@ -19,6 +19,7 @@ import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.WriteTrouble;
+import lamplighter.protocol.warden.detection.Alarms;
 import lamplighter.protocol.warden.detection.BeatScanner;
 import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.LoadReader;
@@ -41,6 +42,7 @@ final class SlotAssigner {
     private final BeatTable table;
     private final Loads loads;
     private final LoadReader reader;
+    private final Alarms alarms;
     private final Rebalancer rebalancer;
     private final MoveSchedule schedule = new MoveSchedule();
     private final UnwellMinority unwell = new UnwellMinority();
@@ -55,6 +57,7 @@ final class SlotAssigner {
         this.table = table;
         loads = new Loads(context::now);
         reader = new LoadReader(context, table, scanner, loads);
+        alarms = new Alarms(context, table, scanner);
         rebalancer = new Rebalancer(context, reader, loads, mover, roster.epoch(), review);
         admissions = roster.admissions();
         lastJoin = context.now();
@@ -113,19 +116,19 @@ final class SlotAssigner {
                 : heirs;
     }
 
-    /** Whether a member has fallen silent since the last call. */
+    /** Whether a member has fallen silent since the last call, or an alarm has turned out to be false. */
     boolean seesNewSuspects(Roster roster) {
         Set<Integer> before = suspects;
         suspects = roster.members().stream()
                 .filter(table::isSuspect)
                 .map(Member::number)
                 .collect(Collectors.toSet());
-        return !before.containsAll(suspects);
+        boolean alarmChanged = alarms.review(roster);
+        return alarmChanged || !before.containsAll(suspects);
     }
 
     /** The standbys to write along with a change that leads to this roster. */
     int[] standbys(Roster next) {
-
         BucketHealth health = context.bucketHealth();
         // The leases of an outage's dead are over already, and on a slow bucket this write would hold up their
         // departure.
@@ -139,10 +142,14 @@ final class SlotAssigner {
         Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL || member.isStuck());
         return Standbys.changes(
                 next,
-                Fitness.of(next, table::isOverdue),
+                Fitness.of(
+                        next,
+                        member -> table.isOverdue(member)
+                                || alarms.current().raised().contains(member.number())),
                 loads,
                 doubted.or(table::isSuspect),
-                doubted.or(table::isOverdue));
+                doubted.or(table::isOverdue),
+                alarms.current());
     }
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */

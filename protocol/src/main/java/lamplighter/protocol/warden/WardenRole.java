@@ -100,6 +100,13 @@ public final class WardenRole {
         }
     }
 
+    public void reportedUnanswering(String box) {
+        if (loop != null) {
+            table.reportedUnanswering(box);
+            loop.reviewSoon();
+        }
+    }
+
     public Withdrawals withdrawals() {
         return withdrawals;
     }

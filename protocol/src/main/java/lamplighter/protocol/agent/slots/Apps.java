@@ -2,6 +2,7 @@ package lamplighter.protocol.agent.slots;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -9,6 +10,7 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
@@ -160,6 +162,29 @@ public interface Apps {
 
     /** @param claimed true once the slot is this box's, after the wakes of its apps. False calls the slot's notices off. */
     default void endNotices(int slot, boolean claimed) {}
+
+    /** Whether a planned move is to wait until its taker has prepared the slot's awake apps. */
+    default boolean needsPreparedTakers() {
+        return false;
+    }
+
+    /** The longest that the box waits for that once it has been asked to stop. */
+    default Duration prepareLead() {
+        return Duration.ZERO;
+    }
+
+    /** Fetches those images with what is idle, and keeps them, as far as their share of the disk allows. It replaces the last list. */
+    default void keepImages(List<AppImage> mostWantedFirst) {}
+
+    /** For the digest of each of those that has been tried, whether this box has the image. */
+    default Map<String, Boolean> keptImages() {
+        return Map.of();
+    }
+
+    /** About a second ago, the busiest first. Empty unless it {@link #needsPreparedTakers}. */
+    default List<AwakeApp> awake() {
+        return List.of();
+    }
 
     /** What its last owner said of an app that may come here. It orders preparations and starts, and reserves their memory. */
     default void expect(AppRef app, int perMinute, Cost cost) {}

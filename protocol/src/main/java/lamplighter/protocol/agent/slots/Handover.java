@@ -1,6 +1,9 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,23 +30,28 @@ import org.jspecify.annotations.Nullable;
  * Decides when an open {@link Holding} closes for a planned move. Until then the slot serves, and nothing is final.
  *
  * <pre>
- * serving --a reason, and its turn--> awaiting a quiet moment --it comes--> (the holding retires)
- *    ^------ the reason has gone, or the slot is too busy for a move that may cut nothing ------+
+ * serving --a reason, and its turn--> awaiting its taker --it is ready--> awaiting a quiet moment --it comes--> (the holding retires)
+ *    ^------ the reason has gone; or the move is optional, and the taker cannot prepare or the slot is too busy ------+
  * </pre>
  *
  * A slot goes for one app's sake only if it has no other as it closes, whatever it had when the move began (rule 17).
  * It first waits until the bucket has its {@linkplain PageChecks pages}. With ride-out it also waits for the {@link WriteProbe}, and backs out if that takes long.
  */
 final class Handover {
-    /** @param urgent whether requests that outlast the drain timeout may be cut for it */
-    record Reason(String text, boolean urgent) {
-        static final Reason REBALANCING = new Reason("rebalancing", false);
-        static final Reason DRAINED = new Reason("it was drained", true);
+    /**
+     * @param urgent whether requests that outlast the drain timeout may be cut for it
+     * @param patience how long a {@link TakerWait} may last. An urgent move then goes ahead, and any other is called off.
+     */
+    record Reason(String text, boolean urgent, Duration patience) {
+        static final Reason REBALANCING = new Reason("rebalancing", false, Duration.ofMinutes(10));
+        static final Reason DRAINED = new Reason("it was drained", true, FOR_GOOD);
     }
 
-    private static final Reason ORDERED = new Reason("an operator moved its app", true);
+    private static final Duration FOR_GOOD = ChronoUnit.CENTURIES.getDuration();
 
-    private static final Reason FORBIDDEN = new Reason("its apps may not run there", true);
+    private static final Reason ORDERED = new Reason("an operator moved its app", true, FOR_GOOD);
+
+    private static final Reason FORBIDDEN = new Reason("its apps may not run there", true, FOR_GOOD);
 
     /** An operator's order follows its touch within this time, and says which app is meant. */
     private static final Duration ORDER_FOLLOWS_WITHIN = Duration.ofSeconds(2);
@@ -66,6 +74,7 @@ final class Handover {
     private LocalTick touchedAt = LocalTick.LONG_AGO;
     private @Nullable Reason awaited;
     private @Nullable CompletableFuture<Boolean> pagesChecked;
+    private @Nullable TakerWait takerWait;
     private long wait;
     private boolean quiet;
     private boolean backedOut;
@@ -108,6 +117,7 @@ final class Handover {
     /** @param isOrdered whether the binding carries an operator's order, which needs no turn */
     void review(boolean isOrdered) {
         if (!holding.isOpen()) {
+            endTakerWait();
             return;
         }
         ordered = isOrdered;
@@ -120,6 +130,7 @@ final class Handover {
                 pagesChecked = null;
             }
             hasTurn = false;
+            endTakerWait();
             cancelWait();
         } else if ((isForOneApp || hasAppOnTrial())
                 && !reason.urgent()
@@ -128,8 +139,61 @@ final class Handover {
             review(false);
         } else if (!ownership.mayClose(holding.slot())) {
             cancelWait();
+        } else if (awaitsTaker(reason)) {
+            cancelWait();
+            callOffIfInVain(reason, requireNonNull(takerWait));
         } else if (isUnreachable() || pagesAreStored()) {
             closeWhenQuiet(reason);
+        }
+    }
+
+    Optional<TakerWait> takerWait() {
+        return Optional.ofNullable(takerWait).filter(_ -> holding.isOpen());
+    }
+
+    /** Whether an operator's order to hand over is to be declined. */
+    boolean takerHasFailed() {
+        return takerWait().flatMap(TakerWait::failure).isPresent();
+    }
+
+    /** The slot of a box that edges cannot reach is dark already. */
+    private boolean awaitsTaker(Reason reason) {
+        Member taker = ownership.roster().heir(holding.slot());
+        if (!ownership.apps().needsPreparedTakers()
+                || isUnreachable()
+                || taker == null
+                || taker.number() == ownership.self().number()) {
+            endTakerWait();
+            return false;
+        } else if (takerWait == null || takerWait.taker.number() != taker.number()) {
+            endTakerWait();
+            takerWait = new TakerWait(ownership, holding.slot(), taker, holding::proceed);
+        }
+        if (!takerWait.isOver()
+                && reason.urgent()
+                && (takerWait.hasLasted(reason.patience()) || ownership.mustStopNow())) {
+            context.report(
+                    Event.HANDOVER_PUT_OFF,
+                    "slot %d can wait no longer for %s".formatted(holding.slot(), takerWait.describe()));
+            takerWait.end();
+        }
+        return !takerWait.isOver();
+    }
+
+    private void callOffIfInVain(Reason reason, TakerWait forTaker) {
+        if (!reason.urgent() && (forTaker.failure().isPresent() || forTaker.hasLasted(reason.patience()))) {
+            context.report(
+                    Event.REBALANCING,
+                    "keeping slot %d: it has waited in vain for %s".formatted(holding.slot(), forTaker.describe()));
+            keep();
+            review(false);
+        }
+    }
+
+    private void endTakerWait() {
+        if (takerWait != null) {
+            takerWait.end();
+            takerWait = null;
         }
     }
 
@@ -220,7 +284,7 @@ final class Handover {
         }
     }
 
-    /** What to tell the wardens, if the slot is too busy to go where they want it. */
+    /** What to tell the wardens, if the slot does not go where they want it. */
     Optional<Kept> kept() {
         Roster roster = ownership.roster();
         int slot = holding.slot();
@@ -265,10 +329,10 @@ final class Handover {
                         .meets(ownership.roster().classOf(holding.slot()).constraint())) {
             return FORBIDDEN;
         }
-        Reason named = isForOneApp ? new Reason(ORDERED.text(), false) : reason;
+        Reason named = isForOneApp ? new Reason(ORDERED.text(), false, reason.patience()) : reason;
         return turnedAway()
                 .filter(app -> !holding.hasNeighbourOf(app.app().id()))
-                .map(app -> new Reason(holding.startFailures().reasonToMove(app), true))
+                .map(app -> new Reason(holding.startFailures().reasonToMove(app), true, Duration.ZERO))
                 .findAny()
                 .orElse(context.now().isBefore(busyUntil) ? null : named);
     }

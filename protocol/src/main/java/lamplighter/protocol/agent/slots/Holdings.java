@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -22,12 +23,14 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.LoadNews;
+import lamplighter.protocol.state.beat.Readiness;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.budget.Budget;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Deadlines;
+import lamplighter.protocol.state.link.HeirNote;
 import lamplighter.protocol.state.roster.ExpectedRoster;
 import lamplighter.protocol.state.roster.InitialBindings;
 import lamplighter.protocol.state.roster.Member;
@@ -57,6 +60,9 @@ public final class Holdings {
 
         /** The slot was claimed, closed, reopened or given up, or one of its apps was fenced. */
         void changed(int slot);
+
+        /** Through an edge. It may be lost. */
+        void sendToMember(int number, HeirNote note);
     }
 
     /** A claim hangs once it has had no verdict for this many times the wait before a call is sent again. */
@@ -92,6 +98,9 @@ public final class Holdings {
     private final MembersUpkeep membersUpkeep;
     private final StartReport startReport;
     private final Preparation preparation;
+    private final StandingHeirs standingHeirs;
+    private final KeptImages keptImages;
+    private final TakerBeats takerBeats;
     private final Trials trials;
     private final StartGate startGate;
 
@@ -113,6 +122,7 @@ public final class Holdings {
     private final long floor;
     private Roster reconciled;
     private boolean emptying;
+    private @Nullable LocalTick askedToStopAt;
     private boolean holdsWrites;
     private boolean wasStuck;
     private boolean claimHangs;
@@ -153,6 +163,9 @@ public final class Holdings {
         pageChecks = new PageChecks(ownership);
         startReport = new StartReport(context, host);
         preparation = new Preparation(ownership);
+        standingHeirs = new StandingHeirs(ownership, host::sendToMember);
+        keptImages = new KeptImages(ownership, host::sendToMember);
+        takerBeats = new TakerBeats(context, budget);
         trials = new Trials(ownership);
         startGate = new StartGate(ownership, mover);
 
@@ -235,7 +248,9 @@ public final class Holdings {
                 held.size(),
                 digest,
                 apps.usage(),
-                AppLoad.withInherited(apps.load(), held.values().stream().flatMap(Holding::inheritedFailures)),
+                AppLoad.withOthers(
+                        AppLoad.withOthers(apps.load(), held.values().stream().flatMap(Holding::inheritedFailures)),
+                        takerWaits().flatMap(wait -> wait.apps().stream()).map(AwakeApp::load)),
                 startReport.of(held.values()),
                 held.values().stream()
                         .flatMap(holding -> holding.handover().kept().stream())
@@ -248,7 +263,33 @@ public final class Holdings {
                 access.isProven(),
                 LoadNews.IDLE,
                 sequences(),
-                preparation.hasOrphansToWake() || apps.hasOrphansToStart());
+                preparation.hasOrphansToWake() || apps.hasOrphansToStart(),
+                readiness());
+    }
+
+    private @Nullable Readiness readiness() {
+        return !apps.prepares()
+                ? null
+                : new Readiness(
+                        standingHeirs.stated(),
+                        preparation.stated(),
+                        takerWaits().flatMap(wait -> wait.stated().stream()).toList());
+    }
+
+    private Stream<TakerWait> takerWaits() {
+        return held.values().stream().flatMap(holding -> holding.handover().takerWait().stream());
+    }
+
+    public void heard(int member, HeirNote note) {
+        switch (note) {
+            case HeirNote.Keep keep -> keptImages.heard(member, keep);
+            case HeirNote.Keeping keeping -> standingHeirs.heard(member, keeping);
+        }
+    }
+
+    /** The agent is shutting down, so its slots wait for their takers only for so long from now. */
+    public void askedToStop() {
+        askedToStopAt = context.now();
     }
 
     private @Nullable Sequences sequences() {
@@ -411,6 +452,8 @@ public final class Holdings {
         context.scheduler().execute(() -> {
             untold.beatLanded(beat);
             reviewAccess(steadySince);
+            standingHeirs.review();
+            keptImages.review();
             if (isSettled()) {
                 membersUpkeep.review(held.values(), host.newestCatalog());
             }
@@ -524,7 +567,7 @@ public final class Holdings {
     private Handover.Reason whyLeaving() {
         Member member = follower.roster().member(self.number());
         if (emptying || member == null) {
-            return new Handover.Reason("it was shutting down", true);
+            return new Handover.Reason("it was shutting down", true, apps.prepareLead());
         } else if (follower.roster().isDrained(member.profile())) {
             return Handover.Reason.DRAINED;
         }
@@ -533,7 +576,12 @@ public final class Holdings {
                         || member.state() == BoxState.PROBATION
                         || member.state() == BoxState.UNTRIED
                 ? Handover.Reason.REBALANCING
-                : new Handover.Reason("it was " + member.state().text(), true);
+                : new Handover.Reason(
+                        "it was " + member.state().text(),
+                        true,
+                        member.state() == BoxState.DRAINING || member.state() == BoxState.SLOW
+                                ? apps.prepareLead()
+                                : TakerWait.HEAD_START);
     }
 
     private void claimIfDue(int slot, Consumer<Claim> start) {
@@ -642,6 +690,16 @@ public final class Holdings {
         @Override
         public Preparation preparation() {
             return preparation;
+        }
+
+        @Override
+        public TakerBeats takerBeats() {
+            return takerBeats;
+        }
+
+        @Override
+        public boolean mustStopNow() {
+            return askedToStopAt != null && context.elapsed(askedToStopAt, apps.prepareLead());
         }
 
         @Override

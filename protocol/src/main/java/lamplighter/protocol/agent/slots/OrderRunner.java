@@ -79,7 +79,9 @@ final class OrderRunner {
     /** Whether the next write may carry it out. */
     boolean isDone(Order order) {
         if (order instanceof Order.HandOver handOver) {
-            return handOver.app() != null && holding.hasNeighbourOf(handOver.app()); // It is declined.
+            return handOver.app() != null // It is declined.
+                    && (holding.hasNeighbourOf(handOver.app())
+                            || holding.handover().takerHasFailed());
         } else if (order instanceof Order.Deploy deploy) {
             return holding.definitions().hasVerdict(deploy);
         } else if (order instanceof Order.Adopt adopt) {

@@ -38,6 +38,11 @@ interface OwnershipContext {
 
     Preparation preparation();
 
+    TakerBeats takerBeats();
+
+    /** Whether the agent is shutting down, and has waited for its takers for as long as it may. */
+    boolean mustStopNow();
+
     Trials trials();
 
     StartGate startGate();

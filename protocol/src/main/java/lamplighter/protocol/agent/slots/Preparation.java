@@ -1,8 +1,10 @@
 package lamplighter.protocol.agent.slots;
 
+import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +13,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -18,6 +21,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.beat.Readiness;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
@@ -43,7 +47,7 @@ final class Preparation {
     /** The slots of one owner that come within this time share a read of its beat. */
     private static final Duration SHARED_FOR = Duration.ofSeconds(3);
 
-    /** A slot that is still awaited after this long has its owner's beat read again. */
+    /** A slot that is still awaited after this long has its owner's beat read again. In a planned move that is done sooner. */
     private static final Duration FRESH_FOR = Duration.ofSeconds(20);
 
     /** Where its reads stand in the claims' queue. */
@@ -61,12 +65,15 @@ final class Preparation {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
 
     private static final int FETCHES_AT_ONCE = 4;
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(10);
+    private static final int LONGEST_FAILURE = 300;
 
     /** What is known of one slot that this box expects. */
     private static final class Inheritance {
+        final int slot;
         final Owner from;
-        final LocalTick askedAt;
-        final Map<AppRef, Notice> given = new HashMap<>();
+        final Map<AppRef, Attempt> attempts = new LinkedHashMap<>();
+        LocalTick askedAt = LocalTick.LONG_AGO;
 
         @Nullable
         List<AppLoad> awake;
@@ -77,9 +84,56 @@ final class Preparation {
         @Nullable
         Holding holding;
 
-        Inheritance(Owner from, LocalTick askedAt) {
+        Inheritance(int slot, Owner from) {
+            this.slot = slot;
             this.from = from;
-            this.askedAt = askedAt;
+        }
+
+        Readiness.Arriving stated() {
+            return new Readiness.Arriving(
+                    slot,
+                    from.number(),
+                    attempts.values().stream()
+                            .flatMap(attempt -> attempt.prepared().stream())
+                            .toList(),
+                    attempts.values().stream()
+                            .flatMap(attempt -> Stream.ofNullable(attempt.failure))
+                            .findFirst()
+                            .orElse(null));
+        }
+    }
+
+    /** What has become of the latest notice for one app. */
+    private static final class Attempt {
+        final Notice notice;
+
+        /** An earlier attempt's, until this one has ended. */
+        @Nullable
+        String failure;
+
+        @Nullable
+        LocalTick endedAt;
+
+        Attempt(Notice notice, @Nullable String failure) {
+            this.notice = notice;
+            this.failure = failure;
+        }
+
+        Optional<Readiness.Prepared> prepared() {
+            return endedAt == null || failure != null
+                    ? Optional.empty()
+                    : Optional.of(new Readiness.Prepared(
+                            notice.app().id(), notice.definition().version()));
+        }
+
+        /** An owner that serves on changes its binding with each commit, which is no reason to prepare again. */
+        boolean isOutdatedBy(Notice next, LocalTick now) {
+            return next.planned() != notice.planned()
+                    || !next.definition().equals(notice.definition())
+                    || (!next.planned() && !next.binding().equals(notice.binding()))
+                    || (failure != null
+                            && endedAt != null
+                            && endedAt.plus(RETRY_AFTER).isBefore(now));
         }
     }
 
@@ -111,27 +165,53 @@ final class Preparation {
         if (!ownership.apps().prepares()) {
             return;
         }
-        Inheritance known = bySlot.get(slot);
-        if (known != null && known.from.equals(owner) && !context.elapsed(known.askedAt, FRESH_FOR)) {
-            if (binding != null && !binding.equals(known.binding)) {
-                known.binding = binding;
-                prepare(known);
+        Inheritance inheritance = bySlot.get(slot);
+        if (inheritance == null || !inheritance.from.equals(owner) || inheritance.holding != null) {
+            if (inheritance != null) {
+                ownership.apps().endNotices(slot, false);
             }
-            return;
+            inheritance = new Inheritance(slot, owner);
+            bySlot.put(slot, inheritance);
         }
-        var inheritance = new Inheritance(owner, context.now());
-        inheritance.binding = binding;
-        bySlot.put(slot, inheritance);
-        Futures.then(context.scheduler(), beatAfter(owner.box(), owner.incarnation()), found -> {
-            inheritance.awake = found.filter(beat -> beat.incarnation().equals(owner.incarnation())).stream()
-                    .flatMap(beat -> beat.load().apps().stream())
-                    .filter(app -> app.slot() == slot)
-                    .toList();
-            inheritance.awake.forEach(app ->
-                    app.toPrepare().ifPresent(ref -> ownership.apps().expect(ref, app.perMinute(), app.cost())));
+        if (binding != null && !binding.equals(inheritance.binding)) {
+            inheritance.binding = binding;
             prepare(inheritance);
-            wakeDue();
+        }
+        if (context.elapsed(inheritance.askedAt, isPlanned(inheritance) ? SHARED_FOR : FRESH_FOR)) {
+            readAwakeApps(inheritance);
+        }
+    }
+
+    private void readAwakeApps(Inheritance inheritance) {
+        Owner owner = inheritance.from;
+        inheritance.askedAt = context.now();
+        Futures.then(context.scheduler(), beatAfter(owner.box(), owner.incarnation()), found -> {
+            List<AppLoad> awake = found.filter(beat -> beat.incarnation().equals(owner.incarnation())).stream()
+                    .flatMap(beat -> beat.load().apps().stream())
+                    .filter(app -> app.slot() == inheritance.slot)
+                    .toList();
+            // An owner that has stopped the apps for the handover lists none.
+            if (inheritance.awake == null || !awake.isEmpty()) {
+                inheritance.awake = awake;
+                awake.forEach(app ->
+                        app.toPrepare().ifPresent(ref -> ownership.apps().expect(ref, app.perMinute(), app.cost())));
+                prepare(inheritance);
+                wakeDue();
+            }
         });
+    }
+
+    /** For the beat, in which an owner that is to hand a slot over looks for this. */
+    List<Readiness.Arriving> stated() {
+        return bySlot.values().stream()
+                .filter(one -> one.holding == null && isPlanned(one) && !one.attempts.isEmpty())
+                .map(Inheritance::stated)
+                .toList();
+    }
+
+    private boolean isPlanned(Inheritance inheritance) {
+        Roster roster = ownership.roster();
+        return !roster.hasLeft(inheritance.from) && roster.heirNumber(inheritance.slot) != inheritance.from.number();
     }
 
     /** @param holding null if the claim was given up */
@@ -236,16 +316,23 @@ final class Preparation {
                 && fetch.binding().equals(fetch.inheritance().binding);
     }
 
-    /** An owner that serves on changes its binding with each commit, which is no reason to prepare again. */
     private void give(Inheritance inheritance, Notice notice) {
-        Notice earlier = inheritance.given.get(notice.app());
-        if (earlier == null
-                || !earlier.planned()
-                || !notice.planned()
-                || !earlier.definition().equals(notice.definition())) {
-            inheritance.given.put(notice.app(), notice);
-            ownership.apps().prepare(notice, _ -> {});
+        Attempt earlier = inheritance.attempts.get(notice.app());
+        if (earlier != null && !earlier.isOutdatedBy(notice, context.now())) {
+            return;
         }
+        var attempt = new Attempt(notice, earlier == null ? null : earlier.failure);
+        inheritance.attempts.put(notice.app(), attempt);
+        ownership
+                .apps()
+                .prepare(
+                        notice,
+                        failure -> context.scheduler().execute(() -> {
+                            attempt.failure = failure.map(why -> Ascii.truncate(
+                                            "app %s: %s".formatted(notice.app(), why), LONGEST_FAILURE, "..."))
+                                    .orElse(null);
+                            attempt.endedAt = context.now();
+                        }));
     }
 
     private Notice noticeOf(Fetch fetch, AppTenure.State.Known state) {
@@ -260,7 +347,7 @@ final class Preparation {
         return new Notice(
                 fetch.app(),
                 from,
-                owner != null && roster.heirNumber(binding.slot()) != owner.number(),
+                isPlanned(fetch.inheritance()),
                 fetch.load(),
                 state,
                 binding,

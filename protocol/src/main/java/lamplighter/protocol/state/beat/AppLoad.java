@@ -151,16 +151,12 @@ public record AppLoad(
         return List.copyOf(listed);
     }
 
-    /** What is known of an app on this box comes before what it inherited. */
-    public static List<AppLoad> withInherited(List<AppLoad> own, Stream<AppLoad> inherited) {
+    /** Adds those of the others that are not listed yet, as far as they fit. */
+    public static List<AppLoad> withOthers(List<AppLoad> own, Stream<AppLoad> others) {
         Set<String> known = own.stream().map(AppLoad::app).collect(toSet());
         return Stream.concat(
                         own.stream(),
-                        fitting(
-                                inherited
-                                        .filter(load -> !known.contains(load.app))
-                                        .toList(),
-                                MOST_BYTES_FOR_A_REASON)
+                        fitting(others.filter(load -> !known.contains(load.app)).toList(), MOST_BYTES_FOR_A_REASON)
                                 .stream())
                 .toList();
     }

@@ -79,6 +79,7 @@ public record Beat(
      * @param provesAccess whether it has lately shown that it can write bindings; only while another box cannot
      * @param news see {@link LoadNews}
      * @param sequences of the slots that it holds or has lately left. While it joins, those of its predecessor.
+     * @param readiness null from a box that prepares nothing, and from 0.6.1
      * @param recovering whether it has orphans to wake or to start. Its usage may not show them yet.
      */
     public record Load(
@@ -107,7 +108,9 @@ public record Beat(
             @Nullable Sequences sequences,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            boolean recovering) {
+            boolean recovering,
+
+            @Nullable Readiness readiness) {
         public static final Load NONE = new Load(0, 0, Usage.NONE, List.of());
 
         public Load(int slots, long digest, Usage usage, List<AppLoad> apps) {
@@ -124,13 +127,23 @@ public record Beat(
                     false,
                     LoadNews.IDLE,
                     null,
-                    false);
+                    false,
+                    null);
         }
 
         /** As the roster is to have it. */
         public @Nullable WriteTrouble troubleWithKeys() {
             WriteTrouble rest = trouble == null ? WriteTrouble.NONE : trouble;
             return new WriteTrouble(rest.stuck(), rest.disowned(), keys).orNull();
+        }
+
+        /** The slots that are to come here, and whose apps it has failed to prepare. */
+        public List<Readiness.Arriving> unprepared() {
+            return readiness == null
+                    ? List.of()
+                    : readiness.arriving().stream()
+                            .filter(slot -> slot.failure() != null)
+                            .toList();
         }
 
         public Load numbered(int itsNews) {
@@ -147,7 +160,8 @@ public record Beat(
                     provesAccess,
                     itsNews,
                     sequences,
-                    recovering);
+                    recovering,
+                    readiness);
         }
 
         public Load with(@Nullable Sequences stated) {
@@ -164,7 +178,8 @@ public record Beat(
                     provesAccess,
                     news,
                     stated,
-                    recovering);
+                    recovering,
+                    readiness);
         }
 
         /** What the box's next beat says, if its size shows that it is idle. */
@@ -183,7 +198,8 @@ public record Beat(
                     false,
                     LoadNews.IDLE,
                     null,
-                    false);
+                    false,
+                    null);
         }
 
         public static long digestOf(int slot) {

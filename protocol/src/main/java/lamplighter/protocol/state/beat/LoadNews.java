@@ -34,20 +34,33 @@ public final class LoadNews {
     }
 
     public Beat.Load number(Beat.Load load) {
-        return load.numbered(next(load.usage(), load.starts(), load.kept(), load.troubleWithKeys()));
+        return load.numbered(next(
+                load.usage(),
+                load.starts(),
+                load.kept(),
+                load.unprepared().stream().map(Readiness.Arriving::slot).toList(),
+                load.troubleWithKeys()));
     }
 
-    private int next(Usage usage, Starts starts, List<Kept> kept, @Nullable WriteTrouble trouble) {
+    private int next(
+            Usage usage, Starts starts, List<Kept> kept, List<Integer> unprepared, @Nullable WriteTrouble trouble) {
         Cost total = usage.total();
-        List<Object> events = List.of(starts, kept, usage.refused() > 0, Optional.ofNullable(trouble));
+        List<Object> events = List.of(starts, kept, unprepared, usage.refused() > 0, Optional.ofNullable(trouble));
         // A disowned slot is dark until a warden has read that, so each beat is news.
         boolean disowns = trouble != null && !trouble.disowned().isEmpty();
-        if (usage.slots().isEmpty() && starts.areUneventful() && kept.isEmpty() && trouble == null) {
+        if (usage.slots().isEmpty()
+                && starts.areUneventful()
+                && kept.isEmpty()
+                && unprepared.isEmpty()
+                && trouble == null) {
             news = IDLE;
         } else if (news == IDLE || disowns || !events.equals(toldEvents) || differs(total, usage.limits())) {
             changes++;
-            boolean urgent =
-                    !starts.turnedAway().isEmpty() || !kept.isEmpty() || usage.refused() > 0 || trouble != null;
+            boolean urgent = !starts.turnedAway().isEmpty()
+                    || !kept.isEmpty()
+                    || !unprepared.isEmpty()
+                    || usage.refused() > 0
+                    || trouble != null;
             news = urgent ? FIRST_URGENT + changes % (COUNT - FIRST_URGENT) : 1 + changes % (FIRST_URGENT - 1);
             told = total;
             toldEvents = events;

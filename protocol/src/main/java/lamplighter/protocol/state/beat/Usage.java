@@ -43,6 +43,15 @@ public record Usage(
         return slots.stream().map(SlotLoad::cost).reduce(Cost.NONE, Cost::plus);
     }
 
+    /** Whether it has the memory for that much more, once its idle apps sleep. */
+    public boolean hasMemoryFor(Cost cost) {
+        long inUse = slots.stream()
+                .filter(slot -> !slot.isIdle())
+                .mapToLong(slot -> slot.cost().mebibytes())
+                .sum();
+        return limits.mebibytes() == 0 || inUse + cost.mebibytes() <= limits.mebibytes();
+    }
+
     /** Apps that wait for their start, or are in it. */
     public int starting() {
         return slots.stream().mapToInt(SlotLoad::starting).sum();

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Vouch.class),
     @JsonSubTypes.Type(ToBox.BeatQuery.class),
     @JsonSubTypes.Type(ToBox.Silent.class),
+    @JsonSubTypes.Type(ToBox.Unanswering.class),
+    @JsonSubTypes.Type(ToBox.FromMember.class),
     @JsonSubTypes.Type(ToBox.Withdrawal.class),
     @JsonSubTypes.Type(ToBox.CatalogQuery.class),
     @JsonSubTypes.Type(ToBox.Look.class),
@@ -90,6 +92,12 @@ public sealed interface ToBox {
 
     /** To the {@link ToEdge.RosterQuery} with that serial. It has no update if the edge has none that is signed and newer. */
     record RosterAnswer(long serial, @Nullable RosterUpdate update) implements ToBox {}
+
+    /** To a warden: that box has stopped answering the sender. Only a hint. */
+    record Unanswering(String box) implements ToBox {}
+
+    /** A {@link ToEdge.ForMember} from the member with that number. */
+    record FromMember(int from, HeirNote note) implements ToBox {}
 
     /** A warden's {@link ToEdge.Sealed}, for an heir that it names, with what the edge's visitors have seen of that heir's new slots. */
     record Sealed(Signed receipt, @Nullable Sequences seen) implements ToBox {

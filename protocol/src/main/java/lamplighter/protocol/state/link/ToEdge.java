@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToEdge.RosterQuery.class),
     @JsonSubTypes.Type(ToEdge.RosterWritten.class),
     @JsonSubTypes.Type(ToEdge.Sealed.class),
+    @JsonSubTypes.Type(ToEdge.ForMember.class),
     @JsonSubTypes.Type(ToEdge.Ping.class),
     @JsonSubTypes.Type(ToEdge.Use.class),
     @JsonSubTypes.Type(ToEdge.VouchRequest.class),
@@ -77,7 +78,7 @@ public sealed interface ToEdge {
         }
     }
 
-    /** About the receipts that edges carry from wardens to other boxes. */
+    /** About what edges carry from one box to others. */
     sealed interface ForRelay extends ToEdge {}
 
     /** Asks for what has changed since the revision and epoch that the box has. */
@@ -88,6 +89,9 @@ public sealed interface ToEdge {
 
     /** From a warden: its receipt for some seals, to be passed to the heirs. */
     record Sealed(Signed receipt) implements ForRelay {}
+
+    /** To be passed to the member with that number. */
+    record ForMember(int to, HeirNote note) implements ForRelay {}
 
     /** What the box's apps take of it, for the edge's metrics. The roster has only the release on which it joined. */
     record Use(Usage usage, @Nullable String release) implements ToEdge {}

@@ -119,6 +119,11 @@ public final class BeatTable {
         return isOverdue(of(member.box()));
     }
 
+    /** Whether it is later than a live box's beat usually is, though not yet overdue. */
+    boolean isLate(Member member) {
+        return missed(of(member.box())).compareTo(LATE) >= 0;
+    }
+
     /** Whether it has missed two, by the lease that its beat states, or its witnesses miss it. */
     public boolean isSuspect(Member member) {
         ObservedBeat observed = of(member.box());
@@ -131,6 +136,12 @@ public final class BeatTable {
     public void reportedSilent(String box, String edge) {
         if (member(box) != null) {
             of(box).reportedSilent(edge, context.now());
+        }
+    }
+
+    public void reportedUnanswering(String box) {
+        if (member(box) != null) {
+            of(box).unansweringAt = context.now();
         }
     }
 

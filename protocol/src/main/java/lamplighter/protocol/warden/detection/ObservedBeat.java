@@ -89,6 +89,9 @@ final class ObservedBeat {
     /** When each edge last said that the box has stopped asking it for vouches. */
     private final Map<String, LocalTick> silentTo = new HashMap<>(0);
 
+    /** When an edge last said that the box has stopped answering. */
+    LocalTick unansweringAt = LocalTick.LONG_AGO;
+
     /** When the call that last showed a version began. A node that was paused handles its answer much later. */
     private LocalTick askedAt = LocalTick.LONG_AGO;
 
@@ -112,6 +115,11 @@ final class ObservedBeat {
     void reportedSilent(String edge, LocalTick now) {
         silentTo.values().removeIf(at -> at.plus(Timings.LONGEST_LEASE).isBefore(now));
         silentTo.put(edge, now);
+    }
+
+    /** Whether an edge has found it silent, and no beat is known to have come since. */
+    boolean isUnanswering() {
+        return writtenAfter.isBefore(unansweringAt);
     }
 
     /** Whether enough of its witnesses to have it sealed have lately found it silent. */

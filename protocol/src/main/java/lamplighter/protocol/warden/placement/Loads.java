@@ -11,9 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Cost;
+import lamplighter.protocol.state.beat.Readiness;
 import lamplighter.protocol.state.beat.SlotLoad;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.beat.Usage;
@@ -58,12 +60,14 @@ public final class Loads {
         if (before != null && lacksRoom(before)) {
             full.put(member.number(), true, FULL_FOR);
         }
-        load.starts().turnedAway().stream().filter(Starts.TurnedAway::noRoom).forEach(app -> {
-            Recent<String, Boolean> boxes =
-                    Objects.requireNonNullElseGet(avoided.get(app.slot()), () -> new Recent<>(clock));
-            boxes.put(member.box(), true, AVOIDED_FOR);
-            avoided.put(app.slot(), boxes, AVOIDED_FOR);
-        });
+        load.starts().turnedAway().stream().filter(Starts.TurnedAway::noRoom).forEach(app -> avoid(app.slot(), member));
+        load.unprepared().forEach(arriving -> avoid(arriving.slot(), member));
+    }
+
+    private void avoid(int slot, Member member) {
+        Recent<String, Boolean> boxes = Objects.requireNonNullElseGet(avoided.get(slot), () -> new Recent<>(clock));
+        boxes.put(member.box(), true, AVOIDED_FOR);
+        avoided.put(slot, boxes, AVOIDED_FOR);
     }
 
     /** Takes each new epoch, with its moves since the last one taken. */
@@ -134,6 +138,33 @@ public final class Loads {
                 || of(heir).usage().slots().stream().anyMatch(load -> load.slot() == slot && !load.isIdle());
     }
 
+    boolean isAwakeOnItsHeir(Roster roster, int slot) {
+        return ofHeir(roster, slot).usage().slots().stream().anyMatch(load -> load.slot() == slot);
+    }
+
+    /** The number of the member that keeps the slot's images, by its heir's word, or 0. That heir may have left the roster. */
+    int standingHeirOf(Roster roster, int slot) {
+        return standingHeirIn(ofHeir(roster, slot), slot);
+    }
+
+    /** The same, or else by the word of another box, such as an owner that has yet to hand the slot over or has just done so. */
+    int anyStandingHeirOf(Roster roster, int slot) {
+        return Stream.concat(Stream.of(ofHeir(roster, slot)), byMember.values().stream())
+                .mapToInt(load -> standingHeirIn(load, slot))
+                .filter(number -> number != 0)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static int standingHeirIn(Beat.Load load, int slot) {
+        Readiness readiness = load.readiness();
+        return readiness == null ? 0 : readiness.standingHeirs().getOrDefault(slot, 0);
+    }
+
+    private Beat.Load ofHeir(Roster roster, int slot) {
+        return byMember.getOrDefault(roster.heirNumber(slot), Beat.Load.NONE);
+    }
+
     Cost limitsOf(Member member) {
         Cost stated = of(member).usage().limits();
         return stated.equals(Cost.NONE) ? Cost.of(member.profile().capacity(), 0, 0) : stated;
@@ -144,7 +175,7 @@ public final class Loads {
         return lacksRoom(of(member)) || full.get(member.number()) != null;
     }
 
-    /** The boxes that have lately had no room for one of the slot's apps. */
+    /** The boxes that have lately had no room for one of the slot's apps, or could not prepare it. */
     Set<String> turnedAwayBy(int slot) {
         Recent<String, Boolean> boxes = avoided.get(slot);
         return boxes == null ? Set.of() : boxes.keys();

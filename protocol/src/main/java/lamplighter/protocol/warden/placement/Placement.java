@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one function that places (rule 19): rendezvous hashing with bounded loads. Of the boxes that its class allows, a slot goes to
  * the one that it ranks highest among those with the least {@linkplain #objection objection}. Orphans, standbys, drains, spills,
- * failed starts and rebalancing all ask it, so none undoes another.
+ * failed starts and rebalancing all ask it, so none undoes another. An orphan goes to its {@linkplain Dealing standing heir}, unless there
+ * is a graver concern about that box than about the best.
  *
  * <p>An instance is one decision: it counts each choice towards the next. The result depends on the loads at the time, so a warden
  * works it out once and records it in the roster.
@@ -184,6 +185,22 @@ public final class Placement {
         Member heir = roster.heir(need.slot());
         // A box that is drained fills those that have come back empty, so that a deploy moves each app once.
         boolean dark = heir == null || fitness.overdue().contains(heir.number());
+        int best = byLoad(need, dark, among, open);
+        // A box that has the images starts sooner than any that must fetch them, and the registry may be down.
+        int standing = among.indexOf(
+                dark
+                        ? loads.standingHeirOf(roster, need.slot())
+                        : need.failing() || !need.avoids().isEmpty()
+                                ? loads.anyStandingHeirOf(roster, need.slot())
+                                : 0);
+        return standing >= 0
+                        && open.test(standing)
+                        && graveConcerns(need, among, standing) <= graveConcerns(need, among, best)
+                ? standing
+                : best;
+    }
+
+    private int byLoad(Need need, boolean dark, Shares among, IntPredicate open) {
         if (dark && need.isAwake() && among.held.length > 2 * ENOUGH_TO_CHOOSE_FROM) {
             long lowestScore = (long) (Long.MAX_VALUE * (1 - 2.0 * ENOUGH_TO_CHOOSE_FROM / among.held.length));
             int box = best(need, true, among, open, lowestScore);

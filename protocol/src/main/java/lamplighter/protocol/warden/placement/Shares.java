@@ -63,6 +63,16 @@ final class Shares {
         return loads;
     }
 
+    /** The position of the member with that number, or -1. */
+    int indexOf(int number) {
+        return number == 0
+                ? -1
+                : IntStream.range(0, held.length)
+                        .filter(box -> seats.get(box).member.number() == number)
+                        .findFirst()
+                        .orElse(-1);
+    }
+
     boolean isPreferred(int box) {
         return share[box] > 0;
     }

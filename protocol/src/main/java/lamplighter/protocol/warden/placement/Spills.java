@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Cost;
+import lamplighter.protocol.state.beat.Readiness;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.roster.Member;
@@ -39,6 +40,7 @@ public final class Spills {
                     move(step, balancer, owner, app);
                 }
             }
+            load.unprepared().forEach(arriving -> findAnotherTaker(step, owner, arriving));
             if (owner.state() == BoxState.SERVING
                     && !step.placement.fitness.leaving().contains(owner.number())) {
                 load.kept().stream()
@@ -48,6 +50,23 @@ public final class Spills {
                                 && owner.profile().meets(step.placement.constraintOf(kept.slot())))
                         .forEach(kept -> step.leave(kept.slot(), owner));
             }
+        }
+    }
+
+    /** For a slot that must leave its owner, which serves it meanwhile. An owner that may keep the slot calls the move off. */
+    private static void findAnotherTaker(Step step, Member taker, Readiness.Arriving arriving) {
+        int slot = arriving.slot();
+        if (step.isOver()
+                || !step.placement.fitness.leaving().contains(arriving.from())
+                || step.slotsOf(taker).noneMatch(given -> given == slot)) {
+            return;
+        }
+        Need need = step.placement.need(slot);
+        if (need.avoids().size() <= MOST_MOVES && step.knows(taker)) {
+            step.send(
+                    need,
+                    seat -> !need.avoids().contains(seat.member.box()) && seat.hasRoom(need.cost(), Placement.ROOM),
+                    "that their heirs could not prepare");
         }
     }
 

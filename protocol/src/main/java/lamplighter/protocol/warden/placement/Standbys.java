@@ -2,6 +2,7 @@ package lamplighter.protocol.warden.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,8 @@ import lamplighter.protocol.state.roster.Roster;
  * Names the box that is next in line for each slot of a silent heir, while that heir's lease runs out. The standby reads the
  * binding. If the heir owns it, one write is left to do after the seal. If the heir never claimed it, the standby does so
  * at once, and no orphan waits out a second lease. An heir that is unwell, or on probation as a slow one is, gets standbys too.
+ *
+ * <p>On an {@link Alarm}, only the awake slots get standbys. Their owner holds them, so no standby can take one by mistake.
  *
  * <p>A standby that goes silent too opens the slot to all, so a chain of dying heirs is at most two long. None of this can
  * take a slot from a member (rule 9), so a false alarm costs only the reads.
@@ -40,19 +43,27 @@ public final class Standbys {
     /**
      * Pairs of a slot and its new entry in {@link Roster#standbys}.
      *
+     * @param fitness in which a member with an alarm counts as overdue
      * @param suspect members that are likely to be sealed, or to leave their claims unmade
      * @param overdue members that cannot be counted on just now
      */
     public static int[] changes(
-            Roster roster, Fitness fitness, Loads loads, Predicate<Member> suspect, Predicate<Member> overdue) {
+            Roster roster,
+            Fitness fitness,
+            Loads loads,
+            Predicate<Member> suspect,
+            Predicate<Member> overdue,
+            Alarm alarm) {
         Set<Integer> silent =
                 roster.members().stream().filter(suspect).map(Member::number).collect(Collectors.toSet());
-        if (silent.isEmpty() && roster.standbys() == null) {
+        if (silent.isEmpty() && alarm.raised().isEmpty() && roster.standbys() == null) {
             return new int[0];
         }
 
-        Predicate<Member> isAble =
-                overdue.or(suspect).negate().and(member -> !fitness.leaving().contains(member.number()));
+        Predicate<Member> isAble = overdue.or(suspect)
+                .negate()
+                .and(member -> !fitness.leaving().contains(member.number())
+                        && !alarm.raised().contains(member.number()));
         List<Member> able = fitness.lastResort().stream().filter(isAble).toList();
         var takers = new Takers(able, fitness, isAble);
         IntStream.Builder pairs = IntStream.builder();
@@ -67,11 +78,20 @@ public final class Standbys {
                 if (!roster.lacksStandby(slot)) {
                     pairs.add(slot).add(-roster.heirNumber(slot));
                 }
-            } else if ((heir != null && !overdue.test(heir)) || (standbyLeaves && able.isEmpty())) {
+            } else if ((heir != null
+                            && !overdue.test(heir)
+                            && !alarm.unanswering().contains(heir.number()))
+                    || (standbyLeaves && able.isEmpty())) {
                 pairs.add(slot).add(0);
             } else if (silent.contains(roster.heirNumber(slot))
                     && !isOverflow(roster, slot, fitness, loads)
                     && (standby == null || standbyLeaves || overdue.test(standby))) {
+                needy.add(slot);
+            } else if (number == 0
+                    && alarm.raised().contains(roster.heirNumber(slot))
+                    && !silent.contains(roster.heirNumber(slot))
+                    && loads.isAwakeOnItsHeir(roster, slot)
+                    && takers.areEligible(roster.classOf(slot).constraint())) {
                 needy.add(slot);
             }
         }
@@ -79,6 +99,7 @@ public final class Standbys {
                 roster,
                 fitness,
                 able,
+                silent,
                 needy.build().toArray(),
                 (members, slots) ->
                         Placement.place(roster, fitness, loads, new Takers(members, fitness, isAble), slots));
@@ -91,12 +112,13 @@ public final class Standbys {
     /**
      * The boxes of a lost site fall silent a moment apart, and one that has no claim to make cannot know that its site has lost the
      * bindings. So the slots of a failing pool go to the others, if those are a fair part of the fleet. One that prefers a
-     * pool goes there while that has a box that beats.
+     * pool goes there while that has a box that beats. An alarm comes too soon to tell whether a pool is failing, so it counts as if it were.
      */
     private static int[] place(
             Roster roster,
             Fitness fitness,
             List<Member> able,
+            Set<Integer> silent,
             int[] slots,
             BiFunction<List<Member>, int[], int[]> placement) {
         List<Member> all = roster.members();
@@ -109,18 +131,35 @@ public final class Standbys {
                 takers -> byTakers.computeIfAbsent(takers, _ -> IntStream.builder());
         IntStream.Builder ofTheSlow = slotsFor.apply(prompt.size() < LEAST_ELSEWHERE * able.size() ? able : prompt);
         IntStream.Builder preferring = slotsFor.apply(able);
-        IntStream.Builder others = slotsFor.apply(calm.size() < LEAST_IN_CALM_POOLS * all.size() ? able : calm);
+        List<Member> usual = calm.size() < LEAST_IN_CALM_POOLS * all.size() ? able : calm;
+        IntStream.Builder others = slotsFor.apply(usual);
+        var outsidePool = new HashMap<String, IntStream.Builder>();
         for (int slot : slots) {
-            if (onProbation.test(requireNonNull(roster.heir(slot)))) {
+            Member heir = requireNonNull(roster.heir(slot));
+            if (onProbation.test(heir)) {
                 ofTheSlow.add(slot);
+            } else if (roster.classOf(slot).constraint().prefer() != null) {
+                preferring.add(slot);
+            } else if (silent.contains(heir.number())) {
+                others.add(slot);
             } else {
-                (roster.classOf(slot).constraint().prefer() == null ? others : preferring).add(slot);
+                outsidePool
+                        .computeIfAbsent(heir.profile().pool(), _ -> slotsFor.apply(outsideThePoolOf(heir, usual)))
+                        .add(slot);
             }
         }
         return byTakers.entrySet().stream()
                 .flatMapToInt(group -> IntStream.of(
                         placement.apply(group.getKey(), group.getValue().build().toArray())))
                 .toArray();
+    }
+
+    /** Those of the boxes that are in other pools than the owner, if they are a fair part. Otherwise all of them. */
+    static List<Member> outsideThePoolOf(Member owner, List<Member> boxes) {
+        List<Member> outside = boxes.stream()
+                .filter(box -> !box.profile().pool().equals(owner.profile().pool()))
+                .toList();
+        return outside.size() < LEAST_ELSEWHERE * boxes.size() ? boxes : outside;
     }
 
     /** Whether it was sent to a box on probation as a last resort. A standby would keep it on a box that has no room. */

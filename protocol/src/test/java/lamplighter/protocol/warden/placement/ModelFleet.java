@@ -198,7 +198,8 @@ final class ModelFleet {
                             false,
                             1,
                             Sequences.of(roster.floor(), held),
-                            false));
+                            false,
+                            null));
         }
     }
 

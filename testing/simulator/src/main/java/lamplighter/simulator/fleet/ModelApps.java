@@ -23,6 +23,7 @@ import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.Tenure;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppRef;
@@ -85,18 +86,22 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
             }
         };
 
-        Preparer.Step fetch = (app, definition, ended) -> {
+        Preparer.Step fetch = (app, definition, _, ended) -> {
             prepared.add(app.name());
             traffic.after(random.seconds(0.001, 0.1), () -> fetch(app, definition, ended));
         };
         var images = new Preparer.Fetch() {
             @Override
             public void fetch(
-                    AppRef app, Definition definition, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+                    AppRef app,
+                    Definition definition,
+                    Urgency urgency,
+                    Consumer<String> resolved,
+                    Consumer<Optional<String>> ended) {
                 if (definition.lacksDigest()) {
                     resolved.accept(latestBuild());
                 }
-                fetch.run(app, definition, ended);
+                fetch.run(app, definition, urgency, ended);
             }
 
             @Override
@@ -111,7 +116,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         var host = new AppHost(
                 this,
                 new StartQueue(machine.hardware(), traffic),
-                areReal() ? new Preparer(fetch, images, Duration.ZERO, traffic, unlogged) : null,
+                areReal() ? new Preparer(fetch, images, Preparer.DEFAULT_LEAD, traffic, unlogged) : null,
                 usual.start(),
                 AppHost.DEFAULT_HANG_TIMEOUT,
                 traffic,

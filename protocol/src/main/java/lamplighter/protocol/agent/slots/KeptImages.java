@@ -1,0 +1,97 @@
+package lamplighter.protocol.agent.slots;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppImage;
+import lamplighter.protocol.state.beat.Cost;
+import lamplighter.protocol.state.beat.Usage;
+import lamplighter.protocol.state.link.HeirNote;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This box as one of other boxes' {@link StandingHeirs}: it keeps the images that they ask for, the busiest apps' first, and tells each
+ * owner which it has. It refuses a slot whose apps it would have no room for, since placement would then pass it over.
+ */
+final class KeptImages {
+    /** It outlasts the owner, since this box may be about to inherit. */
+    private static final Duration KEPT_FOR = StandingHeirs.RENEW_EVERY.multipliedBy(3);
+
+    /** Less busy apps' images are not kept. */
+    private static final int MOST_IMAGES = 4096;
+
+    private static final class Request {
+        final List<HeirNote.Slot> slots;
+        final LocalTick at;
+        HeirNote.@Nullable Keeping answered;
+
+        Request(List<HeirNote.Slot> slots, LocalTick at) {
+            this.slots = slots;
+            this.at = at;
+        }
+    }
+
+    private final Context context;
+    private final Apps apps;
+    private final BiConsumer<Integer, HeirNote> send;
+    private final Map<Integer, Request> byOwner = new TreeMap<>();
+    private boolean changed;
+
+    KeptImages(OwnershipContext ownership, BiConsumer<Integer, HeirNote> send) {
+        this.context = ownership.context();
+        this.apps = ownership.apps();
+        this.send = send;
+    }
+
+    void heard(int owner, HeirNote.Keep note) {
+        byOwner.compute(owner, (_, _) -> note.slots().isEmpty() ? null : new Request(note.slots(), context.now()));
+        changed = true;
+    }
+
+    /** After each beat. */
+    void review() {
+        changed |= byOwner.values().removeIf(request -> context.elapsed(request.at, KEPT_FOR));
+        if (changed) {
+            changed = false;
+            apps.keepImages(byOwner.values().stream()
+                    .flatMap(request -> request.slots.stream())
+                    .flatMap(slot -> slot.images().stream())
+                    .sorted(Comparator.comparingInt(AppImage::perMinute).reversed())
+                    .limit(MOST_IMAGES)
+                    .toList());
+        }
+        byOwner.forEach((owner, request) -> {
+            HeirNote.Keeping answer = answerTo(request.slots);
+            if (!answer.equals(request.answered)) {
+                request.answered = answer;
+                send.accept(owner, answer);
+            }
+        });
+    }
+
+    private HeirNote.Keeping answerTo(List<HeirNote.Slot> slots) {
+        Map<String, Boolean> fetched = apps.keptImages();
+        Usage usage = apps.usage();
+        var answer = new HeirNote.Keeping(new TreeSet<>(), new TreeSet<>());
+        Cost coming = Cost.NONE;
+        for (HeirNote.Slot slot : slots) {
+            List<String> digests = slot.images().stream().map(AppImage::digest).toList();
+            digests.stream()
+                    .filter(digest -> fetched.getOrDefault(digest, false))
+                    .forEach(answer.digests()::add);
+            if (digests.stream().allMatch(digest -> fetched.getOrDefault(digest, true))
+                    && usage.hasMemoryFor(coming.plus(slot.cost()))) {
+                coming = coming.plus(slot.cost());
+            } else {
+                answer.refused().add(slot.slot());
+            }
+        }
+        return answer;
+    }
+}

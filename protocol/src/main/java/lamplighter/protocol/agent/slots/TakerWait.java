@@ -1,0 +1,152 @@
+package lamplighter.protocol.agent.slots;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.beat.Readiness;
+import lamplighter.protocol.state.cluster.BoxState;
+import lamplighter.protocol.state.roster.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One slot's wait for one taker, until that box's beat says that it has prepared the slot's awake apps (rule 19). The slot serves
+ * meanwhile. Apps that wake after the wait has begun are not waited for, or a large slot might never leave.
+ */
+final class TakerWait {
+    /** All that a taker gets if it does not say how far it has come, or if this box cannot wait. */
+    static final Duration HEAD_START = Duration.ofSeconds(3);
+
+    /** The busiest. They must fit this box's beat, from which the taker learns of them. */
+    private static final int MOST_APPS = 256;
+
+    /** A shorter wait is usual. */
+    private static final Duration NEWS_AFTER = Duration.ofSeconds(5);
+
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(30);
+
+    final Member taker;
+    private final OwnershipContext ownership;
+    private final Context context;
+    private final int slot;
+    private final Runnable changed;
+    private final LocalTick began;
+    private final Set<AppRef> awaited;
+    private Readiness.@Nullable Arriving said;
+    private boolean saysNothing;
+    private boolean over;
+    private LocalTick reportedAt = LocalTick.LONG_AGO;
+
+    /** @param changed runs after each look at the taker's beat */
+    TakerWait(OwnershipContext ownership, int slot, Member taker, Runnable changed) {
+        this.ownership = ownership;
+        this.context = ownership.context();
+        this.slot = slot;
+        this.taker = taker;
+        this.changed = changed;
+        began = context.now();
+        awaited = ownership.apps().awake().stream()
+                .filter(app -> app.slot() == slot)
+                .limit(MOST_APPS)
+                .map(AwakeApp::app)
+                .collect(Collectors.toSet());
+        over = awaited.isEmpty();
+        look();
+    }
+
+    boolean hasLasted(Duration span) {
+        return context.elapsed(began, span);
+    }
+
+    /** Once it is, it stays so. */
+    boolean isOver() {
+        Member now = ownership.roster().member(taker.number());
+        boolean mayNeverSay =
+                saysNothing || now == null || now.state() == BoxState.DRAINING || now.state() == BoxState.EVICTED;
+        over = over || unprepared().isEmpty() || (mayNeverSay && context.elapsed(began, HEAD_START));
+        return over;
+    }
+
+    void end() {
+        over = true;
+    }
+
+    /** Why the taker could not prepare, at its last try. It tries again. */
+    Optional<String> failure() {
+        return Optional.ofNullable(over || said == null ? null : said.failure());
+    }
+
+    /** The apps that it waits for, busiest first. */
+    List<AwakeApp> apps() {
+        return ownership.apps().awake().stream()
+                .filter(app -> !over && app.slot() == slot && awaited.contains(app.app()))
+                .toList();
+    }
+
+    /** What to tell operators, if it lasts. */
+    Optional<Readiness.Waiting> stated() {
+        return over || !context.elapsed(began, NEWS_AFTER) || unprepared().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Readiness.Waiting(slot, describe()));
+    }
+
+    String describe() {
+        List<AwakeApp> apps = unprepared();
+        return "box %s to prepare %s%s"
+                .formatted(
+                        taker.box(),
+                        apps.size() == 1 ? "app " + apps.getFirst().app() : apps.size() + " apps",
+                        failure().map(why -> " (%s)".formatted(why)).orElse(""));
+    }
+
+    private List<AwakeApp> unprepared() {
+        List<Readiness.Prepared> prepared = said == null ? List.of() : said.prepared();
+        return apps().stream()
+                .filter(app -> prepared.stream()
+                        .noneMatch(one -> one.app().equals(app.app().id())
+                                && one.version() >= app.definition().version()))
+                .toList();
+    }
+
+    private void look() {
+        if (!over) {
+            Futures.then(context.scheduler(), ownership.takerBeats().next(taker), beat -> {
+                if (!over) {
+                    beat.ifPresent(this::heard);
+                    report();
+                    changed.run();
+                    look();
+                }
+            });
+        }
+    }
+
+    private void heard(Beat beat) {
+        Readiness readiness = beat.load().readiness();
+        saysNothing = readiness == null;
+        said = readiness == null
+                ? null
+                : readiness.arriving().stream()
+                        .filter(arriving -> arriving.slot() == slot)
+                        .findAny()
+                        .orElse(null);
+    }
+
+    private void report() {
+        if (context.elapsed(reportedAt, REPORT_EVERY)) {
+            stated().ifPresent(waiting -> {
+                reportedAt = context.now();
+                context.report(
+                        Event.HANDOVER_PUT_OFF,
+                        "serving slot %d while waiting for %s".formatted(slot, waiting.awaits()));
+            });
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package lamplighter.protocol.state.app;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The build that an awake app runs.
+ *
+ * @param perMinute the app's requests, by which its image takes its turn
+ */
+public record AppImage(AppRef app, String image, String digest, int perMinute) {
+    /** All that a fetch needs. */
+    public Definition asDefinition() {
+        return new Definition(0, new TreeMap<>(Map.of("image", image)), digest);
+    }
+}

@@ -1,0 +1,30 @@
+package lamplighter.protocol.state.link;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.SortedSet;
+import lamplighter.protocol.state.app.AppImage;
+import lamplighter.protocol.state.beat.Cost;
+
+/**
+ * What an edge carries between an owner and one of its standing heirs. Each note replaces the last, and is only a hint (rule 13):
+ * if it is lost or wrong, an image is fetched late or in vain.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({@JsonSubTypes.Type(HeirNote.Keep.class), @JsonSubTypes.Type(HeirNote.Keeping.class)})
+public sealed interface HeirNote {
+    /** From an owner: all that this heir is to keep for it. */
+    record Keep(List<Slot> slots) implements HeirNote {}
+
+    /** @param images of its awake apps */
+    record Slot(int slot, Cost cost, List<AppImage> images) {}
+
+    /**
+     * From an heir.
+     *
+     * @param digests those of the owner's images that it has
+     * @param refused the slots for which it has no room, or could not fetch an image
+     */
+    record Keeping(SortedSet<String> digests, SortedSet<Integer> refused) implements HeirNote {}
+}
