@@ -28,7 +28,21 @@ An innocent app was served within a minute of each of five kills. But a harmful 
 Three fault tests had to be eased for that. It was undone, and those tests and the manual's text are as in 0.6.0.
 Retrying only after power cuts whose boxes came back would have passed the tests of both, since no test had such a harmful app. `boxesThatComeBackDoNotEndItsHold` now has one.
 
-**The checker.** `BlameHasCause` asked the product whether other deaths had ended a hold, and never looked at a write that dropped one.
-It now demands an order for that app, or another box's death, for both.
+**No hold is for good in 0.7.0.** A firm hold ends in a retrial after 15 minutes, and each relapse makes the pause four times as long, up to a day. The binding keeps the hold under
+`retried` until the app has run for five minutes, and any crash of its owner until then is a relapse. That needs no write before the start, so it also catches an app that kills at once.
+Its price is that an app which sleeps through its retrial is blamed for its box's next death, and waits one more pause.
 
-**What is open** is shown by `anAppWhoseBoxIsKilledThreeTimesJustAfterItStartsIsServedAgain` and `andSoIsOneWhoseBoxesAreBroughtBack` in `KnownGapsTest`, which are expected to fail.
+| what 94d5c1ba lost on | now |
+|---|---|
+| A harmful app took 5 boxes of 12 for good | A second retrial waits until some box has joined since the last one's death. So all retrials together keep one box down at most. |
+| It caused seven deaths in 42 minutes | Four by then, and six in the first day if boxes come back. |
+| Three fault tests were eased | None is. Each has the harmful app's cost fixed for at most 15 minutes. |
+| | An innocent app is dark for 15 minutes, and not for one. By the argument above, any shorter pause costs a harmful app's next box as much sooner. |
+
+The tests are `noHoldIsForGoodAndAnAppThatPassesItsRetrialIsFree`, `allTheRetrialsOfAHarmfulAppKeepOneBoxDownAtMost` and `aFleetsLastBoxIsNotRiskedUntilAnotherIsBack` in `HarmfulAppTest`.
+A move to another slot ends a retrial, as if it had been passed.
+
+**The checker.** `BlameHasCause` asked the product whether other deaths had ended a hold, and never looked at a write that dropped one.
+It now demands an order for that app, or another box's death, for both. It accepts a retrial only 15 minutes or more after the last death.
+
+**What is open** is the wait of 15 minutes. It is shown by `anAppWhoseBoxIsKilledThreeTimesJustAfterItStartsIsServedAgain` and `andSoIsOneWhoseBoxesAreBroughtBack` in `KnownGapsTest`, which are expected to fail.

@@ -71,16 +71,17 @@ final class Displacement {
         return leaving;
     }
 
-    /** Frees the first amount of idle apps, or the second of any that have no request. */
-    void free(Collection<App> awake, long ofIdle, long ofAny) {
+    /** Frees the first amount of idle apps, or the second of any that have no request. Returns how much it has freed. */
+    long free(Collection<App> awake, long ofIdle, long ofAny) {
         long freed = 0;
         for (Tenant tenant : inOrder(awake, Activity.Use.AT_WORK)) {
             if (freed >= (tenant.use() == Activity.Use.IDLE ? ofIdle : ofAny)) {
-                return;
+                break;
             }
             freed += tenant.bytes();
             tenant.app().giveWay();
         }
+        return freed;
     }
 
     /** @param allowance seconds of restarts for resting apps that the bid does not cover */

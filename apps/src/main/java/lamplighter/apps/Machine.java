@@ -32,6 +32,11 @@ public interface Machine {
         return Long.MAX_VALUE;
     }
 
+    /** The most that the kernel lets a run take whose app declares no {@code memory}, or 0 if there is no such limit. */
+    default long usualLimitBytes() {
+        return 0;
+    }
+
     /** Where images and apps' files are kept. What the box would delete to make room is free. */
     default long freeDiskBytes() {
         return Long.MAX_VALUE;

@@ -26,6 +26,9 @@ final class Room {
     /** For an app of which nothing is known, until others have been measured. */
     private static final long FIRST_GUESS = 64L << 20;
 
+    /** An app that ignores its stop signal takes ten times as long to go, and a visitor should not wait so long for a guess. */
+    private static final Duration LIMIT_AWAITED_FOR = Duration.ofSeconds(1);
+
     private static final Duration LOOK_GAP = Duration.ofMillis(500);
     private static final Duration LOOK_GAP_WHEN_TIGHT = Duration.ofMillis(100);
 
@@ -52,6 +55,7 @@ final class Room {
     private long justFreed;
 
     private LocalTick noPlaceUntil = LocalTick.LONG_AGO;
+    private LocalTick limitAwaitedUntil = LocalTick.LONG_AGO;
     private long typicalBytes = FIRST_GUESS;
     private boolean looking;
 
@@ -76,10 +80,35 @@ final class Room {
         }
 
         Verdict admit(App app, Definition version) {
+            if (app.demand.neededBytes() == 0 && idleAppsMakeWayForItsLimit()) {
+                return Verdict.SOON;
+            }
             Verdict verdict = admit(app, version, needOf(app));
             // A margin is only a guess. Each try without it either works or raises the least.
             boolean lacksOnlyMargin = app.demand.leastBytes() < free && free < app.demand.neededBytes();
             return verdict == Verdict.NO_ROOM && lacksOnlyMargin ? admit(app, version, free) : verdict;
+        }
+
+        /**
+         * A start of unknown size may take all that its limit allows, and sooner than anybody could give way. Most take far less, so
+         * no app in use gives way to that limit, and nobody is refused for it.
+         */
+        private boolean idleAppsMakeWayForItsLimit() {
+            long limit = machine.usualLimitBytes();
+            if (limit == 0 || !isBounded()) {
+                return false;
+            }
+            long lacking = limit - free;
+            for (Map.Entry<App, Long> start : reservations.entrySet()) {
+                Demand other = start.getKey().demand;
+                lacking += other.neededBytes() > 0
+                        ? 0
+                        : Math.max(0, limit - Math.max(start.getValue(), other.heldBytes()));
+            }
+            long freed = lacking > coming ? displacement.free(awake, lacking - coming, 0) : 0;
+            coming += freed;
+            limitAwaitedUntil = freed > 0 ? traffic.now().plus(LIMIT_AWAITED_FOR) : limitAwaitedUntil;
+            return lacking > 0 && coming > 0 && traffic.now().isBefore(limitAwaitedUntil);
         }
 
         private Verdict admit(App app, Definition version, long need) {

@@ -55,6 +55,7 @@ final class TestBox implements Machine, Tenure, Gate {
     final HostedApps apps;
 
     long mebibytes = 1 << 20;
+    long usualLimitBytes;
     long diskBytes = Long.MAX_VALUE;
     boolean measures = true;
     boolean open = true;
@@ -197,6 +198,11 @@ final class TestBox implements Machine, Tenure, Gate {
     @Override
     public long freeMemoryBytes() {
         return memoryBytes() - alive().mapToLong(Run::bytes).sum();
+    }
+
+    @Override
+    public long usualLimitBytes() {
+        return usualLimitBytes;
     }
 
     @Override

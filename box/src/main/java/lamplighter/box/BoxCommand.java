@@ -141,7 +141,9 @@ public final class BoxCommand implements Callable<Integer> {
                     options.apps.ports,
                     stateApi,
                     options.apps.maxAwake,
-                    options.machine().start(),
+                    options.machine()
+                            .limitingRunsTo(runner.get().kind().usualLimits().memoryBytes())
+                            .start(),
                     options.secrets.keys());
             return options.wakes.host(launcher, runner.get(), traffic, metrics, options.uploads());
         };

@@ -353,10 +353,11 @@ class BackupTest {
         var _ = backUp();
         List.of("a", "b").forEach(cluster::shutDown);
         AppRow app = cluster.routed(SHOP).app();
-        var held = new Suspicion.HeldBack(SHOP, DeathChain.NONE, 5, true);
+        var held = new Suspicion.HeldBack(SHOP, DeathChain.NONE, 5, true, null);
         Binding blamed = binding(app.slot())
                 .next("blame")
-                .suspicion(new Suspicion(DeathChain.NONE, List.of(), null, new TreeMap<>(Map.of(app.id(), held))))
+                .suspicion(new Suspicion(
+                        DeathChain.NONE, List.of(), null, new TreeMap<>(Map.of(app.id(), held)), new TreeMap<>()))
                 .failedStarts(Map.of(app.id(), new FailedStarts(SHOP, List.of("a"), new StoreTime(0), null)))
                 .finish();
         world.store(Binding.key(app.slot()), blamed.replacing(null).body());

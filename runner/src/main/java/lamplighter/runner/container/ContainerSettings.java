@@ -9,6 +9,7 @@ import lamplighter.runner.image.Pins;
 import lamplighter.runner.network.Firewall;
 import lamplighter.runner.network.Router;
 import lamplighter.runner.run.Enclosures;
+import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.RunKind;
 
 /**
@@ -49,6 +50,11 @@ public record ContainerSettings(
     /** It lies in the box's folder, as the images do. */
     Path redialsFolder() {
         return Path.of(imageFolder).resolveSibling("container-redials");
+    }
+
+    @Override
+    public Limits usualLimits() {
+        return defaults.limits();
     }
 
     @Override

@@ -39,6 +39,7 @@ public final class LinuxMachine implements Machine, AutoCloseable {
     private volatile double idleCores;
     private volatile long freeMemoryBytes;
     private volatile long freeDiskBytes = Long.MAX_VALUE;
+    private volatile long usualLimitBytes;
     private volatile boolean closed;
 
     /**
@@ -55,6 +56,12 @@ public final class LinuxMachine implements Machine, AutoCloseable {
         cores = new Cores(limits);
         memoryBytes = memory == null ? limits.memoryForApps() : memory;
         read(0, GAP.toNanos());
+    }
+
+    /** Sets {@link #usualLimitBytes}. */
+    public LinuxMachine limitingRunsTo(long bytes) {
+        usualLimitBytes = bytes;
+        return this;
     }
 
     /** Until then it answers from one reading. */
@@ -86,6 +93,11 @@ public final class LinuxMachine implements Machine, AutoCloseable {
     @Override
     public long freeMemoryBytes() {
         return freeMemoryBytes;
+    }
+
+    @Override
+    public long usualLimitBytes() {
+        return usualLimitBytes;
     }
 
     @Override

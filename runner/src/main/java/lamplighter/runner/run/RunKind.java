@@ -24,6 +24,11 @@ public interface RunKind {
         /** In an agent that is about to exit for that reason: clears what the guard has left. It blocks. */
         default void guardHasDied() throws IOException {}
 
+        /** Those of a run whose app states none. */
+        default Limits usualLimits() {
+            return Limits.NONE;
+        }
+
         /** Whether no run may go without its limits, so that the box must get hold of the controllers. */
         default boolean setsLimits() {
             return false;

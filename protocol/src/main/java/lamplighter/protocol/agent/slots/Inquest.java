@@ -47,6 +47,8 @@ final class Inquest {
     /** When each app that was tried here became ready. */
     private final Map<AppId, LocalTick> beganAt = new HashMap<>();
 
+    private final Map<AppId, LocalTick> retriedSince = new HashMap<>();
+
     private boolean awaitsBeat;
     private boolean beatIsLost;
 
@@ -62,8 +64,10 @@ final class Inquest {
                 .forEach(app -> ownership
                         .context()
                         .report(Event.APP_HELD_BACK, "app %s does not start: %s".formatted(app.app(), app.trouble())));
+        // The next write ends a pause. Later than this, a visitor or a change of the roster brings that about.
+        stored().heldBack().values().forEach(held -> ownership.context().after(held.pause(), holding::proceed));
         stored().heldBack().values().stream()
-                .filter(held -> !held.forGood())
+                .filter(held -> !held.firm())
                 .map(Suspicion.HeldBack::chain)
                 .findFirst()
                 .or(() -> isOpen() ? Optional.of(stored().chain()) : Optional.empty())
@@ -97,7 +101,9 @@ final class Inquest {
             return true; // Asked first, since the hold may pass from the order to the binding meanwhile.
         }
         Suspicion known = stored();
-        return known.chain().deaths().size() > 1 || known.heldBack().containsKey(app);
+        return known.chain().deaths().size() > 1
+                || known.heldBack().containsKey(app)
+                || known.retried().containsKey(app);
     }
 
     boolean suspects(AppId app) {
@@ -114,6 +120,14 @@ final class Inquest {
 
     void began(AppId app) {
         beganAt.putIfAbsent(app, ownership.context().now());
+    }
+
+    /** An app that is being retried is free once this box has outlived its start by as long as any chain of deaths allows. */
+    void isReady(AppId app) {
+        if (stored().retried().containsKey(app)
+                && retriedSince.putIfAbsent(app, ownership.context().now()) == null) {
+            ownership.context().after(DeathChain.LONGEST_GAP, holding::proceed);
+        }
     }
 
     /**
@@ -181,7 +195,12 @@ final class Inquest {
                                 tried.isEmpty() || !isOpen()
                                         ? null
                                         : ownership.trials().in(holding));
-        return next.settled(ages, now());
+        for (Map.Entry<AppId, LocalTick> run : retriedSince.entrySet()) {
+            next = ownership.context().elapsed(run.getValue(), DeathChain.LONGEST_GAP)
+                    ? next.acquitting(run.getKey())
+                    : next;
+        }
+        return next.settled(ages, ownership.follower().roster(), now());
     }
 
     /** Whether each suspect has run here for longer than it can have on the last dead owner. Ages are rounded down, and a beat old. */

@@ -44,6 +44,10 @@ public record DeathChain(@JsonValue List<Death> deaths) {
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
             boolean cutOff) {
+        static Death of(Departure gone) {
+            return new Death(gone.box(), gone.incarnation(), gone.at(), gone.wentSilent(), false);
+        }
+
         private Death reviewed(Roster roster) {
             Member back = roster.named(box);
             return back != null && incarnation.equals(back.cutOff())
@@ -62,7 +66,7 @@ public record DeathChain(@JsonValue List<Death> deaths) {
                         isRecent(gone.at()) && deaths.getLast().silent() == gone.wentSilent()
                                 ? deaths.stream().skip(deaths.size() / KEPT)
                                 : Stream.empty(),
-                        Stream.of(new Death(gone.box(), gone.incarnation(), gone.at(), gone.wentSilent(), false)))
+                        Stream.of(Death.of(gone)))
                 .toList());
     }
 

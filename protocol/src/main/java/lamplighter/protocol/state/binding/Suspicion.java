@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
@@ -12,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.roster.Departure;
@@ -23,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * What a binding knows of apps that may bring their box down. Each claim from a dead owner adds that death, in its own write.
  *
  * <pre>
- * free --a chain of deaths that is beyond chance--> suspect --its turn--> on trial --its box dies--> held back --> for good
- *                                                      ^------------------------ after a while -------+
+ * free --a chain of deaths that is beyond chance--> suspect --its turn--> on trial --its box dies--> held back
+ * held back on weak evidence --after a while--> suspect
+ * held back firmly --after a pause--> retried --it runs for five minutes--> free
+ *                                     retried --its box dies--> held back firmly, for a longer pause
  * </pre>
  *
  * An app is free again once the chain is old, other deaths explain it, or an owner that has outlived the suspects hands the slot on.
@@ -32,18 +38,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param among if not empty, only these are suspects: they were on trial together when their box died
  * @param trial null until the present owner starts a suspect. It is stored before the start.
+ * @param retried the apps that may run again, each with the hold that it returns to if its box dies
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Suspicion(
         DeathChain chain,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<AppId> among,
         @Nullable Trial trial,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<AppId, HeldBack> heldBack) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<AppId, HeldBack> heldBack,
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<AppId, HeldBack> retried) {
 
-    public static final Suspicion NONE = new Suspicion(DeathChain.NONE, List.of(), null, new TreeMap<>());
+    public static final Suspicion NONE =
+            new Suspicion(DeathChain.NONE, List.of(), null, new TreeMap<>(), new TreeMap<>());
 
     /** An app that was held back by coincidence is served again within the deadline for an orphan. */
     public static final Duration FIRST_HOLD = Duration.ofSeconds(45);
+
+    /** Of a firm hold. Each retrial may cost a box, so it leaves time for one to come back, or for an operator to look. */
+    public static final Duration FIRST_PAUSE = Duration.ofMinutes(15);
+
+    private static final int PAUSE_GROWS_BY = 4;
+    private static final Duration LONGEST_PAUSE = Duration.ofDays(1);
 
     /** Beats are about a second and a half apart. */
     private static final int ALIKE_SECONDS = 2;
@@ -68,21 +83,58 @@ public record Suspicion(
      * An app that no box may start.
      *
      * @param age how many seconds it had been running at the death before the last
+     * @param firm whether the evidence is strong. Format 3 cannot store a retrial, so there such a hold is for good.
+     * @param relapse null until a box has died in a retrial
      */
-    public record HeldBack(String app, DeathChain chain, int age, boolean forGood) {
+    public record HeldBack(
+            String app,
+            DeathChain chain,
+            int age,
+            @JsonProperty("forGood") boolean firm,
+            @Format4 @Nullable Relapse relapse) {
         public HeldBack {
             requireNonNull(app);
             requireNonNull(chain);
         }
 
         public StoreTime since() {
-            return chain.deaths().getLast().at();
+            return lastDeath().at();
+        }
+
+        /** How long a firm hold lasts at least. */
+        public Duration pause() {
+            double growth = StrictMath.pow(PAUSE_GROWS_BY, relapse == null ? 0 : relapse.count);
+            return Spans.ofSeconds(Math.min(Spans.seconds(LONGEST_PAUSE), growth * Spans.seconds(FIRST_PAUSE)));
+        }
+
+        /** All its retrials together keep one box down at most, and the first takes no fleet's last box for good. */
+        boolean mayBeRetried(Roster roster, StoreTime now) {
+            if (roster.format() < Format.NEWEST || now.since(since()).abs().compareTo(pause()) < 0) {
+                return false;
+            }
+            Departure last = roster.departure(lastDeath().incarnation());
+            return (relapse == null && roster.members().size() > 1)
+                    || last == null
+                    || roster.members().stream().anyMatch(member -> member.admitted() >= last.epoch());
+        }
+
+        HeldBack relapsed(Departure gone) {
+            return new HeldBack(
+                    app,
+                    chain,
+                    age,
+                    true,
+                    new Relapse(relapse == null ? 1 : relapse.count + 1, DeathChain.Death.of(gone)));
+        }
+
+        private DeathChain.Death lastDeath() {
+            return relapse == null ? chain.deaths().getLast() : relapse.last;
         }
 
         public String why() {
             return "it is held back%s as the likely cause of the deaths of %s; deploy a fix, or run 'lamplighter apps restart %s'"
                     .formatted(
-                            forGood ? "" : " for now",
+                            firm ? "" : " for now",
                             String.join(
                                     ", ",
                                     chain.unexplained().stream()
@@ -92,10 +144,18 @@ public record Suspicion(
         }
     }
 
+    /** How many boxes have died in an app's retrials, and the last of them. */
+    public record Relapse(int count, DeathChain.Death last) {
+        public Relapse {
+            requireNonNull(last);
+        }
+    }
+
     public Suspicion {
         chain = requireNonNullElse(chain, DeathChain.NONE);
         among = List.copyOf(among);
         heldBack = Collections.unmodifiableSortedMap(heldBack);
+        retried = Collections.unmodifiableSortedMap(retried);
     }
 
     /** Whether apps of the slot must be tried before they run freely. */
@@ -119,28 +179,30 @@ public record Suspicion(
 
     /** With no suspects. Holds stay. */
     public Suspicion cleared() {
-        return new Suspicion(DeathChain.NONE, List.of(), null, heldBack);
+        return new Suspicion(DeathChain.NONE, List.of(), null, heldBack, retried);
     }
 
     public Suspicion with(@Nullable Trial next) {
-        return new Suspicion(chain, among, next, heldBack);
+        return new Suspicion(chain, among, next, heldBack, retried);
     }
 
     /**
-     * A hold is for good if the app had run as long at the last two deaths, and not for a mere moment, as when somebody kills a box as
+     * A hold is firm if the app had run as long at the last two deaths, and not for a mere moment, as when somebody kills a box as
      * soon as it serves. Any other ends in another trial.
      *
      * @param ages how many seconds apps had been running at the last death
      */
-    public Suspicion settled(Map<AppId, Integer> ages, StoreTime now) {
+    public Suspicion settled(Map<AppId, Integer> ages, Roster roster, StoreTime now) {
         Suspicion next = this;
         for (Map.Entry<AppId, HeldBack> entry : heldBack.entrySet()) {
             HeldBack held = entry.getValue();
             int age = ages.getOrDefault(entry.getKey(), 0);
-            if (Math.min(age, held.age()) >= ALIKE_SECONDS && Math.abs(age - held.age()) <= ALIKE_SECONDS) {
-                next = next.holding(entry.getKey(), new HeldBack(held.app(), held.chain(), held.age(), true));
-            } else if (!held.forGood() && now.since(held.since()).abs().compareTo(FIRST_HOLD) >= 0) {
-                next = new Suspicion(held.chain(), List.of(entry.getKey()), null, next.heldBack)
+            if (held.firm()) {
+                next = held.mayBeRetried(roster, now) ? next.retrying(entry.getKey(), held) : next;
+            } else if (Math.min(age, held.age()) >= ALIKE_SECONDS && Math.abs(age - held.age()) <= ALIKE_SECONDS) {
+                next = next.holding(entry.getKey(), new HeldBack(held.app(), held.chain(), held.age(), true, null));
+            } else if (now.since(held.since()).abs().compareTo(FIRST_HOLD) >= 0) {
+                next = new Suspicion(held.chain(), List.of(entry.getKey()), null, next.heldBack, next.retried)
                         .holding(entry.getKey(), null);
             }
         }
@@ -159,14 +221,28 @@ public record Suspicion(
                 held.put(hold.getKey(), hold.getValue());
             }
         }
-        return new Suspicion(known, known.equals(chain) ? among : List.of(), trial, held);
+        return new Suspicion(known, known.equals(chain) ? among : List.of(), trial, held, retried);
     }
 
     /** @param why null to release the app */
     Suspicion holding(AppId app, @Nullable HeldBack why) {
-        var held = new TreeMap<>(heldBack);
-        held.compute(app, (_, _) -> why);
-        return new Suspicion(chain, among, trial, held);
+        return new Suspicion(chain, among, trial, with(heldBack, app, why), with(retried, app, null));
+    }
+
+    private Suspicion retrying(AppId app, HeldBack hold) {
+        return new Suspicion(chain, among, trial, with(heldBack, app, null), with(retried, app, hold));
+    }
+
+    /** That app has passed its retrial, if it had one. */
+    public Suspicion acquitting(AppId app) {
+        return new Suspicion(chain, among, trial, heldBack, with(retried, app, null));
+    }
+
+    private static SortedMap<AppId, HeldBack> with(
+            SortedMap<AppId, HeldBack> holds, AppId app, @Nullable HeldBack hold) {
+        var changed = new TreeMap<>(holds);
+        changed.compute(app, (_, _) -> hold);
+        return changed;
     }
 
     /** @param gone how the last owner left, or null if it released the slot */
@@ -174,24 +250,29 @@ public record Suspicion(
         // No hold ends here, since a claim may go by a roster that is not stored yet.
         DeathChain known = chain.reviewed(roster);
         if (!known.equals(chain)) {
-            return new Suspicion(known, List.of(), trial, heldBack).claimed(gone, roster, now);
+            return new Suspicion(known, List.of(), trial, heldBack, retried).claimed(gone, roster, now);
         } else if (gone == null || !gone.crashed()) {
             return chain.isRecent(now) ? with(null) : cleared();
+        } else if (!retried.isEmpty()) {
+            // Nothing says whether they had started, since an app may kill its box before any write.
+            AppId app = retried.firstKey();
+            return holding(app, retried.firstEntry().getValue().relapsed(gone)).claimed(gone, roster, now);
         }
         DeathChain longer = chain.then(gone);
         if (!longer.isBeyondChance(roster)) {
-            return new Suspicion(longer, List.of(), null, heldBack);
+            return new Suspicion(longer, List.of(), null, heldBack, retried);
         } else if (trial == null) {
             // If they were suspects already, the box died before any of them had started.
             boolean cleared = chain.boxes().size() > 1 && longer.deaths().size() > 1 && longer.standsAlone(roster);
-            return new Suspicion(cleared ? DeathChain.NONE.then(gone) : longer, List.of(), null, heldBack);
+            return new Suspicion(cleared ? DeathChain.NONE.then(gone) : longer, List.of(), null, heldBack, retried);
         }
         if (!trial.decisive() || chain.unexplained().size() < 2) {
             return new Suspicion(
                     longer,
                     trial.apps().isEmpty() ? among : List.copyOf(trial.apps().keySet()),
                     null,
-                    heldBack);
+                    heldBack,
+                    retried);
         }
         // That explains the chain, so the slot's other apps are free.
         Map.Entry<AppId, String> app = trial.apps().firstEntry();
@@ -202,6 +283,7 @@ public record Suspicion(
                                 app.getValue(),
                                 longer,
                                 chain.deaths().getLast().cutOff() ? 0 : trial.age(),
-                                longer.unexplained().size() >= ENOUGH_DEATHS));
+                                longer.unexplained().size() >= ENOUGH_DEATHS,
+                                null));
     }
 }

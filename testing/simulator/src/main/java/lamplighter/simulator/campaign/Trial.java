@@ -240,7 +240,7 @@ public final class Trial {
 
     private static boolean isHeldForGood(Binding binding, AppRow app) {
         Suspicion.HeldBack held = binding.suspicion().heldBack().get(app.id());
-        return held != null && held.forGood();
+        return held != null && held.firm();
     }
 
     private void releaseTheHeld() {

@@ -23,14 +23,17 @@ import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An app is held back only if it has run on two boxes that then died with its slot. It starts, or loses a hold for good, only by an
- * order, if some other box died about then, or if one of its own had only lost the bucket (rule 20).
+ * An app is held back only if it has run on two boxes that then died with its slot. It starts, or loses a firm hold, only by an
+ * order, for a retrial after its pause, if some other box died about then, or if one of its own had only lost the bucket (rule 20).
  * For how many such deaths it takes, a start goes by the product's own rule.
  */
 final class BlameHasCause extends Checker {
     private record Held(int slot, long generation) {}
 
     private static final Duration ABOUT_THEN = Duration.ofMinutes(5);
+
+    /** The manual's 15 minutes, less what a box may be out by in reckoning the store's time. */
+    private static final Duration LEAST_PAUSE = Duration.ofMinutes(15).minusSeconds(5);
 
     private final Map<Held, Set<AppId>> ranUnder = new HashMap<>();
     private final Map<AppId, Set<String>> diedWith = new HashMap<>();
@@ -73,11 +76,12 @@ final class BlameHasCause extends Checker {
     @Override
     public void bindingWritten(Uplink writer, Binding before, Binding after) {
         before.suspicion().heldBack().forEach((app, hold) -> {
-            if (hold.forGood()
+            if (hold.firm()
                     && !after.suspicion().heldBack().containsKey(app)
                     && after.write().equals(after.ownersWrite())
                     && !history.harm().toSlot(before.slot())
                     && !hasOrderToRelease(before, app)
+                    && !isRetriedAfterAPause(after, app, hold)
                     && !aBoxWasOnlyCutOff(hold)
                     && !anotherBoxDied(hold)) {
                 throw broken("%s released %s for no reason".formatted(writer, hold));
@@ -100,6 +104,11 @@ final class BlameHasCause extends Checker {
                 }
             }
         });
+    }
+
+    private boolean isRetriedAfterAPause(Binding after, AppId app, Suspicion.HeldBack hold) {
+        return hold.equals(after.suspicion().retried().get(app))
+                && fleet.store().table().date().since(hold.since()).abs().compareTo(LEAST_PAUSE) >= 0;
     }
 
     private static boolean hasOrderToStart(Binding binding, AppId app) {

@@ -61,6 +61,12 @@ public final class Hardware implements Machine {
         return size.mebibytes() == 0 ? Long.MAX_VALUE : Math.max(0, memoryBytes() - usedBytes());
     }
 
+    /** As a box with containers has by default. Nothing here enforces it. */
+    @Override
+    public long usualLimitBytes() {
+        return 512L << 20;
+    }
+
     /** Runs get only this share of the time that they would have, as beside a greedy tenant of the same host. */
     public void starve(double share) {
         reckon();

@@ -369,6 +369,65 @@ class HarmfulAppTest extends Incident {
         onlyTheShopIsHeldBack();
     }
 
+    /** Three kills of an innocent app's box make the same history. */
+    @Test
+    void noHoldIsForGoodAndAnAppThatPassesItsRetrialIsFree() {
+        openFleet(6, 1, 1);
+        harm(BoxMachine::powerOff);
+        runFor(120);
+        isHarmful = false;
+        runFor(760);
+        onlyTheShopIsHeldBack();
+
+        runFor(100);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        runFor(310);
+        BoxMachine box = owner();
+        box.powerOff();
+        runUntilShopLeaves(box);
+
+        assertThat(heldBack()).isEmpty();
+        isServedWithinAMinute();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 4})
+    void allTheRetrialsOfAHarmfulAppKeepOneBoxDownAtMost(double after) {
+        openFleet(7, 1, 1);
+        harmsAfter = after;
+        harm(BoxMachine::powerOff);
+        runFor(600);
+        int convictedAfter = lost.size();
+        runFor(500);
+        assertThat(lost).hasSize(convictedAfter + 1);
+        runFor(3700);
+        assertThat(lost).hasSize(convictedAfter + 1);
+        onlyTheShopIsHeldBack();
+
+        fleet.boxes().stream().filter(box -> !box.isPowered()).forEach(BoxMachine::start);
+        runFor(600);
+
+        assertThat(lost).hasSize(convictedAfter + 2);
+        onlyTheShopIsHeldBack();
+        assertThat(shop().suspicion().heldBack().values())
+                .singleElement()
+                .satisfies(hold -> assertThat(hold.pause()).hasHours(4));
+    }
+
+    @Test
+    void aFleetsLastBoxIsNotRiskedUntilAnotherIsBack() {
+        openFleet(4, 1, 1);
+        harm(BoxMachine::powerOff);
+        runFor(1100);
+        assertThat(lost).hasSize(3);
+        onlyTheShopIsHeldBack();
+
+        isHarmful = false;
+        allBut(owner()).getFirst().start();
+
+        isServedWithinAMinute();
+    }
+
     @Test
     void aLoneBoxStopsStartingItInTheEnd() {
         openFleet(1, 3, 64);

@@ -374,20 +374,21 @@ class KnownGapsTest extends Incident {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/K71-unmeasured-app-outgrows-a-full-box.md", withExceptions = Gap.class)
-    void aFullBoxMakesRoomForALargeAppThatItHasNeverRun() {
+    void aBoxFullOfAppsInUseMakesRoomForALargeAppThatItHasNeverRun() {
         build(1, 1, 10, Settings.DEFAULT, Set.of());
         var small = new AppCost(90, seconds(0.1), Duration.ZERO, Duration.ZERO, Duration.ZERO);
         fleet.setWorkload(new Workload(
                 app -> app.equals(SHOP) ? small.withMebibytes(500) : small, _ -> new BoxSize(1, 1000), FOR_GOOD));
         fleet.open();
         runFor(20);
-        for (int app = 1; app < 10; app++) {
-            assertThat(await(send(SimulatedFleet.hostname(app), false))).isInstanceOf(Answer.Served.class);
+        for (int visit = 0; visit < 180; visit++) {
+            assertThat(await(send(SimulatedFleet.hostname(1 + visit % 9), false)))
+                    .isInstanceOf(Answer.Served.class);
+            runFor(0.1);
         }
-        runFor(120);
         get();
 
-        demand(count(Milestone.KILLED_FOR_MEMORY) == 0, "idle apps give way before the kernel kills one");
+        demand(count(Milestone.KILLED_FOR_MEMORY) == 0, "a start waits for room, and the kernel kills nobody");
     }
 
     @Test
