@@ -14,6 +14,7 @@ from testing.audit.entries import Entry, Members, Phase, Request, Serving, Setup
 _KEY = re.compile(r"(?:.*/)?(beats/[^/]+|apps/\d+|state/\d+/[^/]+|catalog/head)")
 # The edge took no connection, or the drill had no room to send.
 _UNSENT = ("-1", "-2")
+_POSTS = ("write", "save")
 
 
 def read(directory: Path, store_log: Path, origin_us: int) -> list[Entry]:
@@ -73,7 +74,7 @@ def _requests(path: Path, origin_us: int) -> Iterator[Request]:
         sent, done, kind, edge, hostname, status, _, app, box, generation, count, *_ = line.split("\t")
         began, ended = (int(sent) - origin_us) / 1e6, (int(done) - origin_us) / 1e6
         answer = int(status), "", False, sys.intern(app), sys.intern(box), int(generation), int(count)
-        method = "POST" if kind == "write" else "GET"
+        method = "POST" if kind in _POSTS else "GET"
         return Request(number, sys.intern(edge), sys.intern(hostname), method, began, ended, *answer)
 
     last_sent: dict[str, tuple[float, int, str]] = {}
@@ -81,7 +82,7 @@ def _requests(path: Path, origin_us: int) -> Iterator[Request]:
         for number, line in enumerate(lines):
             sent, _, kind, _, answer = line.split("\t", 4)
             _, status, refusal, _ = answer.split("\t", 3)
-            if kind == "write":
+            if kind in _POSTS:
                 if not refusal and status not in _UNSENT:
                     yield request(number, line)
             elif status == "200":

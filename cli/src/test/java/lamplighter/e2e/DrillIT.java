@@ -67,7 +67,11 @@ class DrillIT {
                 .contains("no promise was broken");
 
         JsonNode report = new ObjectMapper().readTree(out.resolve("report.json").toFile());
-        assertThat(report.at("/containers/claim_to_program_s/samples").asInt()).isPositive();
+        assertThat(report.at("/containers/orphans"))
+                .isNotEmpty()
+                .allSatisfy(orphan -> assertThat(orphan.path("steps_s").fieldNames())
+                        .toIterable()
+                        .contains("seal", "claim", "run", "answer", "save"));
         assertThat(report.at("/containers/memory_share_at_start").asDouble()).isGreaterThan(1 / 6.0);
     }
 

@@ -17,17 +17,20 @@ import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.BadInput;
 import lamplighter.drill.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
 
 /** Boxes that run each app from an image of its own, with production's flags. Each has a core that no other box has. */
 public final class ContainerBoxes implements AutoCloseable {
     private final Scenario.Containers containers;
     private final Path images;
+    private final @Nullable Services services;
     private final MachineCgroups cgroups = new MachineCgroups();
     private final List<Integer> cores = allowedCores();
     private final Map<String, List<String>> prefixes = new HashMap<>();
 
-    ContainerBoxes(Scenario.Containers containers, Path work) throws IOException {
+    ContainerBoxes(Scenario.Containers containers, Fleet fleet, Path work) throws IOException, InterruptedException {
         this.containers = containers;
+        services = containers.registry() ? fleet.startServices() : null;
         images = work.resolve("images");
     }
 
@@ -44,7 +47,12 @@ public final class ContainerBoxes implements AutoCloseable {
 
     List<String> buildCommand(List<String> apps) {
         var command =
-                new ArrayList<>(List.of(containers.images().toAbsolutePath().toString(), images.toString()));
+                new ArrayList<>(List.of(containers.images().toAbsolutePath().toString()));
+        if (services != null) {
+            command.addAll(services.addresses());
+        }
+        command.addAll(containers.arguments());
+        command.add(images.toString());
         command.addAll(apps);
         return command;
     }
@@ -53,6 +61,9 @@ public final class ContainerBoxes implements AutoCloseable {
     synchronized List<String> add(String box) throws IOException {
         prefixes.put(box, cgroups.add(box, cores.reversed().get(prefixes.size()), boxBytes()));
         var flags = new ArrayList<>(List.of("--app-runtime=runc", "--app-image-dir=" + images.toAbsolutePath()));
+        if (services != null) {
+            flags.add(services.boxFlag());
+        }
         if (containers.idleTimeoutS() != 0) {
             flags.add("--idle-timeout=" + containers.idleTimeoutS() + "s");
         }
@@ -60,8 +71,12 @@ public final class ContainerBoxes implements AutoCloseable {
     }
 
     /** Each app's keys, once its image has been built. */
-    Map<String, Map<String, String>> definitions() throws IOException {
+    public Map<String, Map<String, String>> definitions() throws IOException {
         return Json.MAPPER.readValue(images.resolve("definitions.json").toFile(), new TypeReference<>() {});
+    }
+
+    public void freezeRegistry() {
+        Objects.requireNonNull(services).freezeRegistry();
     }
 
     /** What to put before the box's command line. */
@@ -101,6 +116,9 @@ public final class ContainerBoxes implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (services != null) {
+            services.close();
+        }
         cgroups.close();
     }
 }

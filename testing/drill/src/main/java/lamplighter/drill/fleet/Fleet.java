@@ -122,6 +122,10 @@ public final class Fleet implements AutoCloseable {
                 : http.call(request).ok());
     }
 
+    Services startServices() throws IOException, InterruptedException {
+        return new Services(launcher, addresses.next().listen(), dir.work());
+    }
+
     /** Runs a command to its end. */
     void run(List<String> commandLine) throws InterruptedException {
         launcher.run(commandLine);

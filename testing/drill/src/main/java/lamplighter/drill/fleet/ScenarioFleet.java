@@ -17,6 +17,7 @@ import lamplighter.drill.fleet.NodeSpec.Link;
 import lamplighter.drill.observe.Http;
 import lamplighter.drill.observe.StoreMeter;
 import lamplighter.drill.record.Json;
+import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
 import lamplighter.drill.record.Time;
@@ -38,6 +39,7 @@ public final class ScenarioFleet implements AutoCloseable {
     private final Fleet fleet;
     private final Random skews;
     private final Map<String, Integer> boxesNamed = new HashMap<>();
+    private final Map<String, Long> skewsMs = new HashMap<>();
     private final Machine store;
     private final @Nullable ContainerBoxes containers;
     private int boxes;
@@ -64,7 +66,7 @@ public final class ScenarioFleet implements AutoCloseable {
                     scenario.edgeCores(),
                     Runtime.getRuntime().availableProcessors());
         }
-        containers = scenario.containers() == null ? null : new ContainerBoxes(scenario.containers(), work);
+        containers = scenario.containers() == null ? null : new ContainerBoxes(scenario.containers(), fleet, work);
         store = fleet.add(List.of(NodeSpec.store(List.of(
                 "--profile=reference",
                 "--latency-p50=" + scenario.store().latencyP50Ms() + "ms",
@@ -91,6 +93,14 @@ public final class ScenarioFleet implements AutoCloseable {
 
     public Fleet nodes() {
         return fleet;
+    }
+
+    public @Nullable ContainerBoxes containers() {
+        return containers;
+    }
+
+    public synchronized Note.Clocks clocks() {
+        return new Note.Clocks(Map.copyOf(skewsMs));
     }
 
     public Machine store() {
@@ -233,6 +243,7 @@ public final class ScenarioFleet implements AutoCloseable {
 
     private NodeSpec spec(Role role, String name, String pool, List<String> flags, boolean relayed) {
         long skewMs = Math.round((2 * skews.nextDouble() - 1) * scenario.clockSkewS() * 1000);
+        skewsMs.put(name, skewMs);
         return new NodeSpec(role, name, name, pool, skewMs, flags, relayed ? Set.of(Link.EDGES) : Set.of());
     }
 

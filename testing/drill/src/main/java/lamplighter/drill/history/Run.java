@@ -20,6 +20,7 @@ public final class Run {
     private final Note.Setup setup;
     private final Span span;
     private final long sendLag;
+    private final boolean untilSaved;
     private final Map<String, Integer> slots = new HashMap<>();
     private final Map<Integer, List<String>> hostnames = new HashMap<>();
     private final Map<String, Long> addedAt = new HashMap<>();
@@ -34,6 +35,7 @@ public final class Run {
         Note.Ended ended = only(notes, Note.Ended.class, dir);
         span = new Span(only(notes, Note.Started.class, dir).at(), ended.at());
         sendLag = ended.sendLag();
+        untilSaved = !all(notes, Note.UntilSaved.class).isEmpty();
         var lifted = new HashMap<Integer, Long>();
         all(notes, Note.Lifted.class).forEach(note -> lifted.put(note.id(), note.at()));
         for (Note.Fault note : all(notes, Note.Fault.class)) {
@@ -84,6 +86,11 @@ public final class Run {
         return all(notes, kind).stream()
                 .findFirst()
                 .orElseThrow(() -> new BadInput(dir.notes() + ": the drill did not run to its end"));
+    }
+
+    /** Whether a hostname is dark until a write to it is saved, and not only until it answers. */
+    public boolean isDarkUntilSaved() {
+        return untilSaved;
     }
 
     public Note.Setup setup() {

@@ -52,7 +52,7 @@ public final class Edges {
 
     void ask(Sender sender, long timeout, long due, Kind kind, Edge edge, String hostname, Consumer<Exchange> then) {
         var request =
-                new Http.Request(edge.listen(), kind == Kind.WRITE ? "POST" : "GET", "/", Map.of("Host", hostname), "");
+                new Http.Request(edge.listen(), kind.isPost() ? "POST" : "GET", "/", Map.of("Host", hostname), "");
         sender.send(request, timeout, reply -> {
             JsonNode body = Json.treeOrMissing(reply.status() == 200 ? reply.body() : "");
             noteStart(body);
@@ -72,8 +72,11 @@ public final class Edges {
                     from.app(),
                     from.box(),
                     from.generation(),
+                    body.path("start_cpu_ms").asLong() * Time.MILLISECOND,
                     body.path("began_ms").asLong() * Time.MILLISECOND,
-                    body.path("start_cpu_ms").asLong() * Time.MILLISECOND);
+                    body.path("opened_ms").asLong() * Time.MILLISECOND,
+                    body.path("loaded_ms").asLong() * Time.MILLISECOND,
+                    body.path("listened_ms").asLong() * Time.MILLISECOND);
             if (starts.add(start)) {
                 recorder.note(start);
             }

@@ -136,7 +136,15 @@ public final class Observer implements AutoCloseable {
         traffic.run(start, end, 1);
         recorder.note(new Note.Ended(end, Math.max(traffic.longestLag(), prober.takeLongestLag())));
         traffic.settle();
-        edges.up().stream().limit(1).forEach(edge -> readEach(edge, traffic.written()));
+        edges.up().stream()
+                .limit(1)
+                .forEach(edge -> readEach(edge, prober.saves() ? popularity.all() : traffic.written()));
+    }
+
+    /** From now on, a hostname is not back until a write to it has been saved. */
+    public void probeUntilSaved() {
+        recorder.note(new Note.UntilSaved());
+        prober.saveToo();
     }
 
     /** Has each edge connect to each box, and eases the traffic in, so that the figures are not those of cold JVMs. */

@@ -34,6 +34,7 @@ public final class Prober implements AutoCloseable {
     private final Map<Seat, Integer> taken = new EnumMap<>(Seat.class);
     private final AtomicLong longestLag = new AtomicLong();
     private long lastTick = Time.NEVER;
+    private volatile boolean saves;
     private final Edges edges;
     private final KnownOwners owners;
     private final Map<Pace, Queue<Turn>> turns = new EnumMap<>(Pace.class);
@@ -125,6 +126,8 @@ public final class Prober implements AutoCloseable {
         Pace pace;
         long due;
         long lastSent;
+        boolean isAnswering;
+        boolean isSaving;
         boolean done;
 
         Pair(ProbeGroup group, String hostname, Edge edge, @Nullable Owner former) {
@@ -163,6 +166,10 @@ public final class Prober implements AutoCloseable {
         }
 
         void probe(Seat seat) {
+            if (isAnswering) {
+                save();
+                return;
+            }
             lastSent = Time.now();
             taken.merge(seat, 1, Integer::sum);
             open.add(seat);
@@ -175,8 +182,26 @@ public final class Prober implements AutoCloseable {
 
         void answered(Exchange probe) {
             if (probe.ok() && (isFromLaterTenure(probe.answer()) || probe.done() >= group.liftedAt)) {
-                finish();
+                isAnswering = true;
+                if (saves && former != null) {
+                    save();
+                } else {
+                    finish();
+                }
                 group.hurry();
+            }
+        }
+
+        /** One at a time, or the probes' writes would wait for each other. */
+        void save() {
+            if (!isSaving && !done) {
+                isSaving = true;
+                edges.ask(http, Traffic.TIMEOUT, Time.now(), Kind.SAVE, edge, hostname, write -> {
+                    isSaving = false;
+                    if (write.ok()) {
+                        finish();
+                    }
+                });
             }
         }
 
@@ -247,6 +272,15 @@ public final class Prober implements AutoCloseable {
                 add(new Pair(group, hostnames.get(i), up.get(i % up.size()), null));
             }
         });
+    }
+
+    /** Follows each first answer after a fault with a write through the same edge, until one succeeds. */
+    void saveToo() {
+        saves = true;
+    }
+
+    boolean saves() {
+        return saves;
     }
 
     void sealed(String box) {

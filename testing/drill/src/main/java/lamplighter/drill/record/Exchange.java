@@ -10,7 +10,7 @@ import java.util.Locale;
  */
 public record Exchange(long sent, long done, Kind kind, String edge, String hostname, Answer answer) {
 
-    /** Why a request was sent. A {@code WRITE} is {@code POST /}, and the other brief ones are {@code GET /}. */
+    /** Why a request was sent. A {@code WRITE} or a {@code SAVE} is {@code POST /}, and the other brief ones are {@code GET /}. */
     public enum Kind {
         /** The scenario's traffic. */
         READ,
@@ -19,6 +19,8 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
         SURVEY,
         /** A hostname that a fault may have darkened. */
         PROBE,
+        /** The write that follows a probe's first answer. */
+        SAVE,
         /** A request that the app answers only after some seconds. */
         POLL,
         /** A reply that comes in parts. It succeeds if they all do. */
@@ -27,6 +29,10 @@ public record Exchange(long sent, long done, Kind kind, String edge, String host
         WEBSOCKET,
         /** One message on a WebSocket, and its echo. */
         MESSAGE;
+
+        public boolean isPost() {
+            return this == WRITE || this == SAVE;
+        }
 
         /** Whether it is, or is part of, a request that stays open by design, and so says nothing of dark time. */
         public boolean isLong() {

@@ -28,6 +28,9 @@ import lamplighter.drill.scenario.Role;
     @JsonSubTypes.Type(value = Note.Gauges.class, name = "gauges"),
     @JsonSubTypes.Type(value = Note.BoxLoads.class, name = "box_loads"),
     @JsonSubTypes.Type(value = Note.AppStart.class, name = "app_start"),
+    @JsonSubTypes.Type(value = Note.Clocks.class, name = "clocks"),
+    @JsonSubTypes.Type(value = Note.UntilSaved.class, name = "until_saved"),
+    @JsonSubTypes.Type(value = Note.Databases.class, name = "databases"),
     @JsonSubTypes.Type(value = Note.Trouble.class, name = "trouble")
 })
 public sealed interface Note {
@@ -119,8 +122,22 @@ public sealed interface Note {
     /** @param cpu the time that it has used so far */
     record BoxLoad(double memoryShare, long cpu) {}
 
-    /** One run's own account of its start: when it began, and how much CPU it needs from then on. */
-    record AppStart(String app, String box, long generation, long began, long cpu) implements Note {}
+    /**
+     * One run's own account of its start: how much CPU it needs, and when it began, had opened its database or made its first
+     * call, had loaded, and listened.
+     */
+    record AppStart(
+            String app, String box, long generation, long cpu, long began, long opened, long loaded, long listened)
+            implements Note {}
+
+    /** How far ahead each node's clock is, and so its log. */
+    record Clocks(Map<String, Long> skewsMs) implements Note {}
+
+    /** Probes go on to a write, and a hostname is dark until one is saved. */
+    record UntilSaved() implements Note {}
+
+    /** How many apps have a database, and how many of those found it whole at the end. */
+    record Databases(int all, int whole) implements Note {}
 
     /** Something went wrong outside the scenario: a node exited unasked, or a command failed. */
     record Trouble(long at, String what) implements Note {}

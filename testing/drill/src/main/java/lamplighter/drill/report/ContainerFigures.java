@@ -1,22 +1,21 @@
 package lamplighter.drill.report;
 
-import static java.util.Objects.requireNonNull;
-
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import lamplighter.drill.history.Distribution;
 import lamplighter.drill.history.Run;
+import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.Exchange;
 import lamplighter.drill.record.Exchange.Kind;
 import lamplighter.drill.record.Note;
@@ -24,7 +23,7 @@ import lamplighter.drill.record.Note.AppStart;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.report.DarkTimes.Pair;
 
-/** For boxes of one core that run containers: how much of the dark time the apps' starts explain, and how full the boxes were. */
+/** For boxes of one core that run containers: each orphan's way back, and how full the boxes were. */
 final class ContainerFigures implements Figures {
     private static final long LAST_STRETCH = 20 * Time.SECOND;
 
@@ -33,8 +32,8 @@ final class ContainerFigures implements Figures {
     private final BoxLoadFigures loads = new BoxLoadFigures();
     private final Set<String> failingAtEnd = new HashSet<>();
     private final Map<String, List<AppStart>> startsByApp = new HashMap<>();
-    private final Map<String, SharedCore> cores = new HashMap<>();
     private final Map<String, Long> requests = new HashMap<>();
+    private Note.Databases databases = new Note.Databases(0, 0);
 
     ContainerFigures(Run run, DarkTimes darkTimes) {
         this.run = run;
@@ -45,6 +44,8 @@ final class ContainerFigures implements Figures {
     public void note(Note note) {
         if (note instanceof Note.BoxLoads sample) {
             loads.add(sample);
+        } else if (note instanceof Note.Databases checked) {
+            databases = checked;
         } else if (note instanceof AppStart start) {
             startsByApp.computeIfAbsent(start.app(), _ -> new ArrayList<>()).add(start);
         }
@@ -61,14 +62,6 @@ final class ContainerFigures implements Figures {
     }
 
     @Override
-    public void finish() {
-        startsByApp.values().stream()
-                .flatMap(List::stream)
-                .collect(Collectors.groupingBy(AppStart::box))
-                .forEach((box, starts) -> cores.put(box, new SharedCore(starts)));
-    }
-
-    @Override
     public void writeTo(ObjectNode report) {
         if (loads.isEmpty()) {
             return;
@@ -81,25 +74,42 @@ final class ContainerFigures implements Figures {
                 .toList();
         List<Pair> pairs =
                 victims.stream().flatMap(victim -> victim.pairs.stream()).toList();
-        json.set("beyond_idle_start_s", over(pairs, DarkFigures::beyondAppStart));
-        json.set(
-                "beyond_shared_start_s",
-                over(
-                        pairs,
-                        pair -> DarkFigures.beyondAppStart(pair)
-                                - startOf(pair)
-                                        .map(start -> requireNonNull(cores.get(start.box()))
-                                                .lostBy(start, pair.tenure.nextClaimAt()))
-                                        .orElse(0L)));
-        var launches = new Distribution();
-        pairs.forEach(
-                pair -> startOf(pair).ifPresent(start -> launches.add(start.began() - pair.tenure.nextClaimAt())));
-        json.set("claim_to_program_s", launches.toJson());
+        json.putObject("databases").put("all", databases.all()).put("found_whole", databases.whole());
+        ArrayNode orphans = json.putArray("orphans");
+        pairs.forEach(pair -> writeOrphan(orphans.addObject(), pair));
         if (!pairs.isEmpty()
                 && victims.getLast().fault.at() - victims.getFirst().fault.at() < Time.SECOND) {
             writeOneBlow(
                     json.putObject("one_blow"), pairs, Math.max(1, run.setup().boxes() - victims.size()));
         }
+    }
+
+    /** One app through one edge. Its steps are in seconds from the fault. */
+    private void writeOrphan(ObjectNode json, Pair pair) {
+        long fault = pair.victim.fault.at();
+        Tenure next = pair.tenure.next();
+        json.put("app", pair.hostname)
+                .put("edge", pair.edge)
+                .put("victim", pair.victim.fault.node())
+                .put("heir", next == null ? null : next.owner().box())
+                .put("fault_us", fault)
+                .put("dark_s", Time.seconds(pair.darkTime()))
+                .put("requests", requestsOf(pair.hostname));
+        var steps = new LinkedHashMap<String, Long>();
+        steps.put("beat", pair.tenure.owner().lastBeatAt());
+        steps.put("seal", pair.tenure.owner().sealedAt());
+        steps.put("claim", pair.tenure.nextClaimAt());
+        startOf(pair).ifPresent(start -> {
+            json.put("served_by", start.box());
+            steps.put("run", start.began());
+            steps.put("open", start.opened());
+            steps.put("load", start.loaded());
+            steps.put("listen", start.listened());
+        });
+        steps.put("answer", pair.answeredAt);
+        steps.put("save", pair.backAt);
+        steps.values().removeIf(at -> at == Time.NEVER);
+        steps.forEach((step, at) -> json.withObjectProperty("steps_s").put(step, Time.seconds(at - fault)));
     }
 
     /** The apps that still failed a visitor in the last stretch, beside as many of the least used. */
@@ -168,16 +178,6 @@ final class ContainerFigures implements Figures {
         return startsByApp.getOrDefault(pair.hostname, List.of()).stream()
                 .filter(start -> pair.moved && start.generation() == pair.generation && start.began() < pair.backAt)
                 .max(Comparator.comparingLong(AppStart::began));
-    }
-
-    private ObjectNode over(List<Pair> pairs, ToLongFunction<Pair> figure) {
-        var byApp = new Distribution();
-        var byTraffic = new Distribution();
-        for (Pair pair : pairs) {
-            byApp.add(figure.applyAsLong(pair));
-            byTraffic.add(figure.applyAsLong(pair), requestsOf(pair.hostname));
-        }
-        return byApp.toJson().set("by_traffic", byTraffic.toJson().without("samples"));
     }
 
     private long requestsOf(String hostname) {

@@ -12,7 +12,6 @@ import lamplighter.drill.history.Run;
 import lamplighter.drill.history.Span;
 import lamplighter.drill.history.Tenure;
 import lamplighter.drill.record.Exchange;
-import lamplighter.drill.record.Exchange.Kind;
 import lamplighter.drill.record.ProbeSample;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Role;
@@ -23,7 +22,7 @@ import lamplighter.drill.scenario.Role;
  *
  * <p>After a signal, dark time starts at the signal. A box that is cut off serves on for a while, so there it starts
  * at the box's last answer, and only if some request then failed or hung. It ends with the first success from a later
- * generation, or from anywhere once the fault is lifted.
+ * generation, or from anywhere once the fault is lifted. In a container fleet, that success must be a write.
  */
 final class DarkTimes implements Reader {
     /** A request that took longer than this has waited: an ordinary read takes a millisecond or two. */
@@ -63,6 +62,7 @@ final class DarkTimes implements Reader {
         final Tenure tenure;
         final String hostname;
         final String edge;
+        long answeredAt = Time.NEVER;
         long backAt = Time.NEVER;
         boolean moved;
 
@@ -139,7 +139,7 @@ final class DarkTimes implements Reader {
         private void see(Exchange exchange) {
             Fault fault = victim.fault;
             boolean afterFault = exchange.sent() >= fault.at();
-            if (afterFault && (!exchange.ok() || (exchange.kind() != Kind.WRITE && exchange.took() > WAITED))) {
+            if (afterFault && (!exchange.ok() || (!exchange.kind().isPost() && exchange.took() > WAITED))) {
                 victim.noticed = true;
             }
             if (!exchange.ok()) {
@@ -149,12 +149,19 @@ final class DarkTimes implements Reader {
             }
             moved = exchange.answer().generation() > ownersGeneration;
             if (moved || exchange.done() >= fault.span().to()) {
-                backAt = exchange.done();
                 generation = exchange.answer().generation();
                 appStart = moved ? exchange.answer().startMs() * Time.MILLISECOND : 0;
-                // A request that was already waiting when the hostname could first be back saw the very moment.
-                heldUntil = exchange.sent() <= couldBeBackAt() ? backAt : 0;
-                resolution = Math.max(0, exchange.sent() - Math.max(lastFailureSent, fault.at()));
+                if (answeredAt == Time.NEVER) {
+                    answeredAt = exchange.done();
+                    // A request that was already waiting when the hostname could first be back saw the very moment.
+                    heldUntil = exchange.sent() <= couldBeBackAt() ? answeredAt : 0;
+                    resolution = Math.max(0, exchange.sent() - Math.max(lastFailureSent, fault.at()));
+                }
+                if (exchange.kind().isPost() || !run.isDarkUntilSaved()) {
+                    backAt = exchange.done();
+                } else {
+                    lastUnservedAt = exchange.done();
+                }
             } else if (!fault.action().stopsAtOnce()) {
                 victim.lastAnswer = exchange.done();
             }

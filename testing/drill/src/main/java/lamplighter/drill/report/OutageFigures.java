@@ -52,8 +52,8 @@ final class OutageFigures implements Figures {
         }
 
         void see(Exchange exchange) {
-            if (exchange.kind() == Kind.WRITE) {
-                failedWrites += exchange.ok() ? 0 : 1;
+            if (exchange.kind().isPost()) {
+                failedWrites += exchange.ok() || exchange.kind() == Kind.SAVE ? 0 : 1;
                 return;
             }
             reads += exchange.kind() == Kind.READ ? 1 : 0;

@@ -53,7 +53,7 @@ final class RequestFigures implements Figures {
                 && metHandover(exchange)) {
             metHandover.add(exchange.took());
         }
-        if (exchange.kind() == Kind.PROBE || exchange.kind() == Kind.SURVEY) {
+        if (exchange.kind() == Kind.PROBE || exchange.kind() == Kind.SAVE || exchange.kind() == Kind.SURVEY) {
             probes++;
             return;
         }

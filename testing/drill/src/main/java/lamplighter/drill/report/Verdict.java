@@ -10,8 +10,6 @@ import java.util.stream.Stream;
 final class Verdict {
     private static final int MOST_VIOLATIONS_SHOWN = 10;
 
-    private static final String PERCENTILES = "p50 {@p50} s, p99 {@p99} s by app and {@by_traffic/p99} s by traffic";
-
     private final JsonNode report;
     private final PrintWriter out;
 
@@ -167,9 +165,7 @@ final class Verdict {
                         "and at the end: {@busiest_over_mean/at_end/memory} by memory, {@busiest_over_mean/at_end/cpu} by CPU",
                         "{@given_way/apps} apps still failed at the end, with {@given_way/traffic_share} of the traffic (floor {@given_way/traffic_share_floor})",
                         "all awake again after {@one_blow/all_awake_s} s (floor {@one_blow/all_awake_floor_s} s); {@one_blow/dark_requests} requests met a dark app (floor {@one_blow/dark_requests_floor})",
-                        "to the first commit, less the idle start: "
-                                + PERCENTILES.replace("@", "@beyond_idle_start_s/"),
-                        "less the sharing of cores too: " + PERCENTILES.replace("@", "@beyond_shared_start_s/"))
+                        "{@databases/found_whole} of {@databases/all} databases were read through and found whole")
                 .forEach(template -> line("container", template.replace("@", "/containers/")));
     }
 

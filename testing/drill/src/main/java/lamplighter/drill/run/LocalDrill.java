@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import lamplighter.drill.fleet.DrillFailure;
@@ -52,10 +53,20 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         }
     }
 
-    private static void play(DrillContext context, StoreMeter storeMeter) throws InterruptedException {
+    private static void play(DrillContext context, StoreMeter storeMeter) throws IOException, InterruptedException {
         var processMeter = new ProcessMeter(context.fleet().nodes(), context.recorder());
         context.progress().say("every hostname is bound; warming up");
-        if (context.scenario().apps() != null || context.scenario().containers() != null) {
+        Scenario.Containers containers = context.scenario().containers();
+        ContainerSteps containerSteps = containers == null
+                ? null
+                : new ContainerSteps(
+                        context,
+                        containers,
+                        Objects.requireNonNull(context.fleet().containers()));
+        if (containerSteps != null) {
+            containerSteps.beforeWarmUp();
+        }
+        if (context.scenario().apps() != null || containers != null) {
             List<String> asleep = context.observer().wakeAll();
             if (!asleep.isEmpty()) {
                 throw new DrillFailure("%,d apps did not wake, such as %s".formatted(asleep.size(), asleep.getFirst()));
@@ -82,6 +93,9 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         long start = Time.now() + Observer.LEAD_IN;
         context.progress().startsAt(start);
         new EventPlayer(context).play(start);
+        if (containerSteps != null) {
+            containerSteps.play(start);
+        }
         var random = new Random(context.scenario().seed());
         context.tasks().start(() -> {
             Time.sleepUntil(start);
@@ -106,6 +120,9 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         });
         context.observer().run(start, start + Time.of(context.scenario().durationS()));
         processMeter.read();
+        if (containerSteps != null) {
+            containerSteps.afterEnd();
+        }
     }
 
     private static List<Edge> edges(ScenarioFleet fleet) {

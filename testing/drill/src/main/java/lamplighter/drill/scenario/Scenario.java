@@ -67,19 +67,29 @@ public record Scenario(
     /**
      * Apps as containers, on boxes that are each held to one core and {@code boxMib} of memory.
      *
-     * @param images a program that is given a folder and the apps' names, and makes there an OCI layout with those tags, and
-     *     {@code definitions.json} with each app's keys
+     * @param images a program that is given {@code arguments}, a folder and the apps' names. It makes their images, and in
+     *     that folder {@code definitions.json} with each app's keys.
+     * @param registry whether to run a registry, and a server for the apps to call. The program gets their addresses first.
+     * @param registryDownAtS from when the registry answers nothing
      * @param idleTimeoutS 0 for the boxes' default
      */
     public record Containers(
-            Path images, int boxMib, @OrEmpty int idleTimeoutS) {
+            Path images,
+            @OrEmpty List<String> arguments,
+            @OrEmpty boolean registry,
+            @OrNull @Nullable Double registryDownAtS,
+            int boxMib,
+            @OrEmpty int idleTimeoutS) {
         public Containers {
+            require(registry || registryDownAtS == null, "registry_down_at_s needs a registry");
+            inRange("registry_down_at_s", registryDownAtS, 0, LONGEST_S);
             inRange("idle_timeout_s", idleTimeoutS, 0, LONGEST_S);
             inRange("box_mib", boxMib, 256, 1 << 20);
         }
 
         Containers beside(Path file) {
-            return new Containers(file.resolveSibling(images), boxMib, idleTimeoutS);
+            return new Containers(
+                    file.resolveSibling(images), arguments, registry, registryDownAtS, boxMib, idleTimeoutS);
         }
     }
 

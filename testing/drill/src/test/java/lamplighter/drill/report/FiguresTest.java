@@ -95,17 +95,15 @@ class FiguresTest {
                                 "c",
                                 new Note.BoxLoad(0.4, 100)),
                         6))
-                .note(new Note.AppStart(SHOP, "b", 2, at(19.1), 1_000_000))
-                .note(new Note.AppStart("blog.test", "b", 2, at(19.5), 500_000))
-                .note(new Note.AppStart("wiki.test", "c", 2, at(19.1), 3_000_000))
+                .note(new Note.AppStart(SHOP, "b", 2, 1_000_000, at(19.1), at(19.2), at(21), at(21.5)))
                 .ask(19, 22, Kind.READ, new Answer(200, "", SHOP, "b", 2, 0, 2_000))
                 .judge(dir)
                 .json()
                 .path("containers");
 
-        assertThat(figure(report, "/beyond_idle_start_s/p99")).isEqualTo(9.5);
-        assertThat(figure(report, "/beyond_shared_start_s/by_traffic/p99")).isEqualTo(9);
-        assertThat(figure(report, "/claim_to_program_s/max")).isEqualTo(0.1);
+        assertThat(figure(report, "/orphans/0/steps_s/seal")).isEqualTo(8);
+        assertThat(figure(report, "/orphans/0/steps_s/run")).isEqualTo(8.6);
+        assertThat(figure(report, "/orphans/0/steps_s/listen")).isEqualTo(11);
         assertThat(figure(report, "/one_blow/all_awake_s")).isEqualTo(11.5);
         assertThat(figure(report, "/one_blow/all_awake_floor_s")).isEqualTo(10.5);
         assertThat(figure(report, "/memory_kills")).isEqualTo(2);
@@ -114,18 +112,40 @@ class FiguresTest {
     }
 
     @Test
-    void aWaitForItsTurnIsTakenOffOnlyWhileAnotherStartHadTheCore() throws IOException {
-        // After the claim at 19 s, the blog has the core for 0.5 s. Then it idles for 0.4 s.
-        JsonNode report = Story.ofFailover()
-                .note(new Note.BoxLoads(at(0), Map.of(), 0))
-                .note(new Note.AppStart("blog.test", "b", 2, at(18.5), 1_000_000))
-                .note(new Note.AppStart(SHOP, "b", 2, at(19.9), 1_000_000))
-                .ask(19, 22, Kind.READ, new Answer(200, "", SHOP, "b", 2, 0, 2_000))
+    void aContainerIsDarkUntilAWriteIsSaved() throws IOException {
+        JsonNode report = answeringAt20()
+                .ask(20, 20.1, Kind.SAVE, REFUSED)
+                .ask(20.2, 21, Kind.SAVE, new Answer(200, "", SHOP, "b", 2, 1, 0))
                 .judge(dir)
                 .json();
 
-        assertThat(figure(report, "/containers/beyond_idle_start_s/p99")).isEqualTo(9.5);
-        assertThat(figure(report, "/containers/beyond_shared_start_s/p99")).isEqualTo(9);
+        assertThat(figure(report, "/dark_s/max")).isEqualTo(10.5);
+        assertThat(figure(report, "/containers/orphans/0/steps_s/answer")).isEqualTo(9.5);
+        assertThat(report.path("violations")).isEmpty();
+    }
+
+    @Test
+    void aContainerThatAnswersButNeverSavesIsNeverBack() throws IOException {
+        assertThat(figure(answeringAt20().judge(dir).json(), "/dark_s/never_back"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aProbesConfirmedWriteMustNotVanish() throws IOException {
+        JsonNode report = answeringAt20()
+                .ask(20, 21, Kind.SAVE, new Answer(200, "", SHOP, "b", 2, 1, 0))
+                .get(22, "b", 2, 0)
+                .judge(dir)
+                .json();
+
+        assertThat(report.at("/violations/0/checker").asText()).isEqualTo("commits_count_once");
+    }
+
+    private static Story answeringAt20() {
+        return Story.ofFailover()
+                .note(new Note.UntilSaved())
+                .note(new Note.BoxLoads(at(0), Map.of(), 0))
+                .ask(19, 20, Kind.PROBE, new Answer(200, "", SHOP, "b", 2, 0, 0));
     }
 
     @Test

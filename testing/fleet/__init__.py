@@ -1,0 +1,1 @@
+"""The container fleet's images, and the summary of its drills."""

@@ -1,0 +1,98 @@
+"""Reads a drill's orphans, each with its profile, its target and what its heir logged about it."""
+
+import json
+import re
+from collections import defaultdict
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from testing.fleet.profiles import Profile
+
+LINE = re.compile(r"(\S+)Z \w+ +\S+ app (\S+) (.*)")
+# The steps that only a box's log shows. The others come from the store, the probes and the app itself.
+LOGGED = {
+    "notice": "was noticed",
+    "image": "was prepared",
+    "fetch": "loaded its volume",
+    "early": "started early",
+    "volume": "opened its volume",
+    "queue": "left the start queue",
+    "adopt": "was adopted",
+}
+STEPS = "notice image fetch early seal claim volume queue run open load adopt listen answer save".split()  # noqa: SIM905
+
+
+@dataclass(frozen=True)
+class Orphan:
+    """One app after one death, through one edge. Times are seconds from the fault."""
+
+    app: str
+    fault_us: int
+    heir: str | None
+    profile: Profile | None
+    dark: float
+    target: float
+    traffic: float
+    steps: dict[str, float]
+    remarks: list[str]
+    log: list[tuple[float, str]]
+
+    @property
+    def excess(self) -> float:
+        """Above 0, it missed its target."""
+        return self.dark - self.target
+
+
+def _target(profile: Profile | None, witnessed: bool) -> float:
+    start = profile.start_ms / 1000 if profile else 0
+    if witnessed:
+        return start + 2.5
+    return start + 8 if profile and profile.calls_first else max(9, start + 5)
+
+
+def read(record: Path, report: dict[str, Any]) -> list[Orphan]:
+    """Tiny images have no profiles."""
+    listed = json.loads(path.read_text()) if (path := record / "profiles.json").exists() else {}
+    profiles = {app: Profile(**fields) for app, fields in listed.items()}
+    with (record / "notes.jsonl").open() as lines:
+        notes = [note for note in map(json.loads, lines) if note["note"] in ("clocks", "fault")]
+    logs = _logs(record, next(note["skews_ms"] for note in notes if note["note"] == "clocks"))
+    faults = [(note["node"], note["at"] / 1e6) for note in notes if note["note"] == "fault"]
+    orphans = []
+    for one in report["containers"]["orphans"]:
+        fault, dark, heir = one["fault_us"] / 1e6, one["dark_s"], one.get("served_by", one["heir"])
+        log = [(at - fault, text) for at, text in logs[heir, one["app"]] if -2 < at - fault <= dark]
+        steps = {step: at for at, text in log for step, words in LOGGED.items() if text.startswith(words)}
+        heirs_deaths = [at - fault for box, at in faults if box == one["heir"]]
+        remarks = [f"heir died {at:.0f}" for at in heirs_deaths if -60 < at < dark]
+        remarks += ["moved twice"] * (heir != one["heir"])
+        remarks += sorted({text[:48] for _, text in log if re.match("lost|failed|was not prepared|gives way", text)})
+        profile = profiles.get(one["app"])
+        orphans.append(
+            Orphan(
+                one["app"],
+                one["fault_us"],
+                heir,
+                profile,
+                dark,
+                _target(profile, report["settings"].get("witness") == "on"),
+                one["requests"] / report["duration_s"],
+                steps | one["steps_s"],
+                remarks,
+                log,
+            )
+        )
+    return orphans
+
+
+def _logs(record: Path, skews_ms: dict[str, int]) -> dict[tuple[str, str], list[tuple[float, str]]]:
+    """By box and app, on the drill's clock. What apps print themselves is left out."""
+    logs = defaultdict(list)
+    for box, skew_ms in skews_ms.items():
+        for line in (record / "logs" / f"{box}.log").read_text(errors="replace").splitlines():
+            if (found := LINE.fullmatch(line)) and not found[2].endswith(":"):
+                at = datetime.fromisoformat(found[1] + "+00:00").timestamp() - skew_ms / 1000
+                logs[box, found[2]].append((at, found[3]))
+    return logs
