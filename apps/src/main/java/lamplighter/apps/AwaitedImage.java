@@ -64,22 +64,27 @@ final class AwaitedImage {
         state = State.FETCHING;
         Runnable ended = cores.addFetch(version.imageSource());
         requireNonNull(images)
-                .fetch(tenure.app(), version, urgency, digest -> pinned = version.pinnedTo(digest), failure -> {
-                    ended.run();
-                    if (failure.isPresent()) {
-                        become(State.ABSENT);
-                        failed.accept(failure.get());
-                    } else if (pinned.equals(version)) {
-                        become(State.AT_HAND);
-                    } else {
-                        tenure.pin(
-                                pinned,
-                                stored -> traffic.execute(() -> {
-                                    pinned = stored;
-                                    become(State.AT_HAND);
-                                }));
-                    }
-                });
+                .fetch(
+                        tenure.app(),
+                        version,
+                        urgency,
+                        found -> pinned = version.lacksDigest() ? found.complete(version) : version,
+                        failure -> {
+                            ended.run();
+                            if (failure.isPresent()) {
+                                become(State.ABSENT);
+                                failed.accept(failure.get());
+                            } else if (pinned.equals(version)) {
+                                become(State.AT_HAND);
+                            } else {
+                                tenure.pin(
+                                        pinned,
+                                        stored -> traffic.execute(() -> {
+                                            pinned = stored;
+                                            become(State.AT_HAND);
+                                        }));
+                            }
+                        });
     }
 
     private void become(State next) {

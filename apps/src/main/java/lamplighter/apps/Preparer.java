@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -44,14 +45,14 @@ public final class Preparer {
         void run(AppRef app, Definition definition, Urgency urgency, Consumer<Optional<String>> ended);
     }
 
-    /** A {@link Step} for an image. Before it ends, {@code resolved} gets the image's digest, if that has one. */
+    /** A {@link Step} for an image. Before it ends, {@code resolved} gets the image's digest and folders, if it has a digest. */
     @FunctionalInterface
     public interface Fetch {
         void fetch(
                 AppRef app,
                 Definition definition,
                 Urgency urgency,
-                Consumer<String> resolved,
+                Consumer<ImageLookup.Found> resolved,
                 Consumer<Optional<String>> ended);
 
         /** Finds out, without asking a registry, whether a run would need no fetch. It may answer from within. */

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Urgency;
@@ -99,10 +100,10 @@ final class TestBox implements Machine, Tenure, Gate {
                 AppRef app,
                 Definition definition,
                 Urgency urgency,
-                Consumer<String> resolved,
+                Consumer<ImageLookup.Found> resolved,
                 Consumer<Optional<String>> ended) {
             if (definition.lacksDigest()) {
-                resolved.accept("fetched");
+                resolved.accept(new ImageLookup.Found("fetched"));
             }
             fetching("image of ").run(app, definition, urgency, ended);
         }

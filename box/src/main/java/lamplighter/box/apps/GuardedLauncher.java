@@ -280,7 +280,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             AppRef app,
             Definition definition,
             Urgency urgency,
-            Consumer<String> resolved,
+            Consumer<ImageLookup.Found> resolved,
             Consumer<Optional<String>> ended) {
         prepare(app, onlyImageOf(definition), urgency, true, resolved, ended);
     }
@@ -296,14 +296,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
 
     @Override
     public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
-        var digest = new AtomicReference<@Nullable String>();
+        var found = new AtomicReference<>(new ImageLookup.Found(null));
         guard.lookUpTag(
                 newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()),
-                digest::set,
-                failure -> answer.accept(
-                        failure.isPresent()
-                                ? new ImageLookup.Missing(failure.get())
-                                : new ImageLookup.Found(digest.get())));
+                found::set,
+                failure -> answer.accept(failure.isPresent() ? new ImageLookup.Missing(failure.get()) : found.get()));
     }
 
     private static Definition onlyImageOf(Definition definition) {
@@ -316,7 +313,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             Definition definition,
             Urgency urgency,
             boolean imageOnly,
-            Consumer<String> resolved,
+            Consumer<ImageLookup.Found> resolved,
             Consumer<Optional<String>> ended) {
         try {
             guard.prepare(

@@ -83,7 +83,7 @@ final class Containers implements RunKind {
         images.lookUp(
                 specOf(live).image(),
                 digest -> {
-                    live.imageIs(digest);
+                    live.imageIs(digest, List.of());
                     live.ended(Ending.exited(0));
                 },
                 missing -> live.ended(Ending.unavailable(missing.why())));
@@ -151,7 +151,7 @@ final class Containers implements RunKind {
                 case Images.Held held -> {
                     live.whenGone(held.release());
                     if (own.image() != null && held.digest() != null) {
-                        live.imageIs(held.digest());
+                        live.imageIs(held.digest(), List.of());
                     }
                     then.accept(held.image());
                 }

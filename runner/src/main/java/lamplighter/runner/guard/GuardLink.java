@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import lamplighter.apps.AppGuard;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.node.MessagePipe;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.move.BucketMove;
@@ -345,12 +347,13 @@ public final class GuardLink implements AppGuard {
     }
 
     /** Fetches what the app will need. The callbacks get its image's digest, and how that failed, if it did. */
-    public void prepare(Run run, boolean imageOnly, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+    public void prepare(
+            Run run, boolean imageOnly, Consumer<ImageLookup.Found> resolved, Consumer<Optional<String>> ended) {
         begin(run.id(), new ToGuard.Prepare(run, imageOnly, false, false), RunListener.ofPreparation(resolved, ended));
     }
 
     /** A preparation that only gets the digest. */
-    public void lookUpTag(Run run, Consumer<String> resolved, Consumer<Optional<String>> ended) {
+    public void lookUpTag(Run run, Consumer<ImageLookup.Found> resolved, Consumer<Optional<String>> ended) {
         begin(run.id(), new ToGuard.Prepare(run, true, false, true), RunListener.ofPreparation(resolved, ended));
     }
 
@@ -436,8 +439,13 @@ public final class GuardLink implements AppGuard {
                 case ToAgent.Thawed _, ToAgent.Frozen _ -> noteFrozen();
                 case ToAgent.HeldBack(int run, boolean isHeld) ->
                     record(run, message).ifPresent(entry -> entry.listener().heldBack(run, isHeld));
-                case ToAgent.Resolved(int run, String digest) ->
-                    record(run, message).ifPresent(entry -> entry.listener().resolved(run, digest));
+                case ToAgent.Resolved(int run, String digest, List<String> volumes) ->
+                    record(run, message)
+                            .ifPresent(entry -> entry.listener()
+                                    .resolved(
+                                            run,
+                                            new ImageLookup.Found(
+                                                    digest, Objects.requireNonNullElse(volumes, List.of()))));
                 case ToAgent.Spawned news ->
                     record(news.run(), news).ifPresent(entry -> entry.listener().spawned(news.run(), news.members()));
                 case ToAgent.Started news ->

@@ -317,8 +317,8 @@ final class GuardedRun implements LiveRun {
     }
 
     @Override
-    public void imageIs(String digest) {
-        agent.accept(new ToAgent.Resolved(run.id(), digest));
+    public void imageIs(String digest, List<String> volumes) {
+        agent.accept(new ToAgent.Resolved(run.id(), digest, volumes));
     }
 
     /** So that a start can be measured before its kind says that it has started. */

@@ -1,6 +1,7 @@
 package lamplighter.runner.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Members;
@@ -28,7 +29,7 @@ public sealed interface ToAgent {
 
     record HeldBack(int run, boolean isHeld) implements ToAgent {}
 
-    record Resolved(int run, String digest) implements ToAgent {}
+    record Resolved(int run, String digest, @Nullable List<String> volumes) implements ToAgent {}
 
     /** It has processes, but no address yet, as while a driver starts it. */
     record Spawned(int run, Members members) implements ToAgent {}

@@ -71,7 +71,7 @@ public interface LiveRun {
     void heldBack(boolean isHeld);
 
     /** Says what the image of its app's definition has turned out to be. */
-    void imageIs(String digest);
+    void imageIs(String digest, List<String> volumes);
 
     /** For a run with a network of its own: runs the task once the state API listens there, unless the run has ended. */
     void whenReached(Runnable task);

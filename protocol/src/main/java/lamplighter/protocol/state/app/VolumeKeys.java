@@ -10,7 +10,7 @@ import lamplighter.protocol.kernel.Quantities;
 /** The keys of a {@link Definition} that describe its volume. A refusal is an {@link IllegalArgumentException}. */
 public final class VolumeKeys {
     /** The one switch. While it is false no app gets a folder, from its keys or from its image. */
-    public static final boolean ARE_OFFERED = false;
+    public static final boolean ARE_OFFERED = true;
 
     public static final String FOLDERS = "volume";
     public static final String LAZY = "volume-lazy";

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.link.Refusal;
+import lamplighter.simulator.check.FilesKept;
 import lamplighter.simulator.check.Milestone;
 import lamplighter.simulator.fault.AppChange;
 import lamplighter.simulator.fault.BoxFault;
@@ -20,6 +21,7 @@ import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.EdgeFault;
 import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.JobFault;
+import lamplighter.simulator.fault.KeeperFault;
 import lamplighter.simulator.fault.OperatorAct;
 import lamplighter.simulator.fault.Redefinition;
 import lamplighter.simulator.fault.StoreFault;
@@ -39,6 +41,10 @@ public final class Campaign {
             .flatMap(Stream::of)
             .toList();
 
+    private static final List<Enum<?>> COUNTED_OF_FILES = Stream.<Enum<?>[]>of(
+                    KeeperFault.values(), BoxFault.values(), FilesKept.Outcome.values())
+            .flatMap(Stream::of)
+            .toList();
     private static final List<Enum<?>> COUNTED = Stream.<Enum<?>[]>of(
                     BoxFault.values(),
                     EdgeFault.values(),
@@ -115,7 +121,11 @@ public final class Campaign {
 
     /** Everything that is counted, faults first. */
     public List<Enum<?>> counted() {
-        return size == Trial.Size.VOLUME ? COUNTED_OF_A_VOLUME : COUNTED;
+        return switch (size) {
+            case VOLUME -> COUNTED_OF_A_VOLUME;
+            case FILES -> COUNTED_OF_FILES;
+            case SMALL, REFERENCE -> COUNTED;
+        };
     }
 
     public List<Enum<?>> neverReached() {

@@ -32,12 +32,14 @@ import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.Fault;
 import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.JobFault;
+import lamplighter.simulator.fault.KeeperFault;
 import lamplighter.simulator.fault.OperatorAct;
 import lamplighter.simulator.fault.Redefinition;
 import lamplighter.simulator.fault.Relocation;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxSize;
 import lamplighter.simulator.fleet.Command;
+import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Traffic;
@@ -61,6 +63,8 @@ public final class Trial {
     public enum Size {
         /** 3 to 30 boxes, and mostly up to 120 hostnames. */
         SMALL,
+        /** A small fleet, most of whose apps have volumes. Its bucket is neither damaged nor moved. */
+        FILES,
         /** 600 boxes and 40,000 hostnames. */
         REFERENCE,
         /** No fleet, but one volume and those who work on it. */
@@ -83,6 +87,7 @@ public final class Trial {
     private static final List<Duration> RIDES =
             List.of(Duration.ofSeconds(25), Duration.ofSeconds(35), Settings.LONGEST_RIDE);
     private static final long BOX_MEBIBYTES = 1024;
+    private static final int MOST_VOLUMES = 40;
     private static final int HOSTNAMES_ADDED_LATER = 10;
 
     /** Of so many seeds, one moves the cluster to another bucket. */
@@ -96,7 +101,7 @@ public final class Trial {
     private Trial(World world, Size size) {
         this.size = size;
         this.random = world.forkRandom();
-        this.fleet = new SimulatedFleet(world, size == Size.SMALL ? smallFleet() : referenceFleet());
+        this.fleet = new SimulatedFleet(world, size == Size.REFERENCE ? referenceFleet() : smallFleet());
         this.history = Checker.installAll(fleet);
     }
 
@@ -107,7 +112,7 @@ public final class Trial {
             if (size == Size.VOLUME) {
                 new VolumeTrial(world).run();
             } else {
-                new Trial(world, size).run((seed + 2) % MOVES_ONE_IN == 0);
+                new Trial(world, size).run(size != Size.FILES && (seed + 2) % MOVES_ONE_IN == 0);
             }
         } catch (RuntimeException | Violation | StackOverflowError e) {
             failure = e;
@@ -132,13 +137,16 @@ public final class Trial {
         if (random.chance(0.3)) {
             fleet.setLargestState(SavedState.MAX_BYTES);
         }
+        if (size == Size.FILES) {
+            fleet.keepVolumes();
+        }
         fleet.startBoxes();
         if (fleet.spec().settings().witness() && random.chance(0.7)) {
             fleet.giveEdgesDisks();
         }
         fleet.startEdges();
         int hostnames = fleet.spec().hostnames() + HOSTNAMES_ADDED_LATER;
-        var traffic = size == Size.SMALL
+        var traffic = size != Size.REFERENCE
                 ? new Traffic(fleet, hostnames, random.oneOf(List.of(1, 4, 12)), 1, 0.3, (_, _) -> {})
                 : new Traffic(fleet, hostnames, 200, 1.1, 0.05, (_, _) -> {});
         List<Fault> kinds = someKindsOfFault();
@@ -171,7 +179,10 @@ public final class Trial {
         if (random.chance(0.4)) {
             schedule.plan(random.someOf(List.of(Redefinition.values()), random.between(2, 8)), random.between(4, 16));
         }
-        if (random.chance(0.25)) {
+        if (size == Size.FILES) {
+            giveVolumes();
+            schedule.plan(random.someOf(List.of(KeeperFault.values()), random.between(1, 5)), random.between(1, 12));
+        } else if (random.chance(0.25)) {
             schedule.plan(List.of(JobFault.values()), random.between(1, 4));
         }
         fleet.runFor(FAULTY_PERIOD);
@@ -193,6 +204,15 @@ public final class Trial {
         new Recovers(fleet, history).within(LAST_CHECK.plus(allStarts()).plus(allRequests()));
         new RunsUnasked(fleet, history).afterIdling();
         jobs.finish();
+    }
+
+    private void giveVolumes() {
+        for (AppRow app : history.catalog().apps().stream().limit(MOST_VOLUMES).toList()) {
+            if (random.chance(0.8)) {
+                fleet.operator()
+                        .change(new DefinitionCommand(DefinitionCommand.Verb.SET, app.name(), KeeperFault.KEYS));
+            }
+        }
     }
 
     /** A quarter of the small fleets have apps with costs, which fill up to nine tenths of the boxes' memory. */
@@ -304,6 +324,9 @@ public final class Trial {
             kinds.removeIf(kind -> kind == OperatorAct.NEEDLESS_RECOVER
                     || (kind == OperatorAct.BACKUP_AND_RESTORE && ridesLong)
                     || (kind instanceof Damage && (undamaged || kind != Damage.BEAT_HARMED_AGAIN)));
+        }
+        if (size == Size.FILES) {
+            kinds.removeIf(kind -> kind instanceof Damage || kind == OperatorAct.BACKUP_AND_RESTORE);
         }
         return random.someOf(kinds, random.oneOf(List.of(2, 4, 8, 16, kinds.size())));
     }

@@ -34,6 +34,7 @@ import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.simulator.store.Uplink;
+import lamplighter.volume.VolumeId;
 import org.jspecify.annotations.Nullable;
 
 /** The truth that checkers judge by: what the bucket holds, followed write by write. It asks no node for its opinion. */
@@ -244,7 +245,7 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
         byte[] body = after == null ? new byte[0] : after.body();
         if (key.startsWith(Beat.PREFIX) && Beat.decode(body).isEmpty()) {
             beatLost(key);
-        } else if (!key.startsWith(StatePage.PREFIX)) {
+        } else if (!key.startsWith(StatePage.PREFIX) && !VolumeId.isHeadKey(key)) {
             damaged = true;
         }
         if (key.startsWith(Beat.PREFIX)) {

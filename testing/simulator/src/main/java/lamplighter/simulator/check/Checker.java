@@ -46,6 +46,7 @@ public abstract class Checker implements History, Observer {
                         new LawfulHandover(fleet, history),
                         new PagesKept(fleet, history),
                         new CommitsKept(fleet, history),
+                        new FilesKept(fleet, history),
                         new OwnStateOnly(fleet, history),
                         states,
                         new BackupsHold(fleet, history, states),

@@ -13,6 +13,7 @@ public sealed interface Fault
                 AppChange,
                 Redefinition,
                 JobFault,
+                KeeperFault,
                 Damage,
                 CombinedFault,
                 Relocation {

@@ -12,6 +12,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.simulator.kernel.VirtualProcess;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the agent on a box: the shipped {@link Box} and life of apps, model processes, and a guard that seals with {@link OwnSeal}. */
 public final class Agent {
@@ -23,6 +24,7 @@ public final class Agent {
     final AgentUpgrade upgrade = new AgentUpgrade(this);
     private Box box;
     private final List<Runnable> sockets = new ArrayList<>();
+    private @Nullable ModelKeeper keeper;
     private boolean terminating;
     private boolean onlyTraffic;
 
@@ -79,6 +81,12 @@ public final class Agent {
 
     public VirtualProcess guard() {
         return guard;
+    }
+
+    /** It is started at the first call. */
+    public ModelKeeper keeper() {
+        keeper = keeper == null ? new ModelKeeper(apps, machine) : keeper;
+        return keeper;
     }
 
     public Box box() {
@@ -160,6 +168,9 @@ public final class Agent {
         resetSockets();
         guard.after(machine.world.forkRandom().seconds(0.005, 0.1), () -> {
             apps.vanish();
+            if (keeper != null) {
+                keeper.process().kill();
+            }
             String incarnation = apps.incarnation();
             if (incarnation == null) {
                 guard.kill();

@@ -42,6 +42,8 @@ final class BoxRequest extends AppRequest {
     private final Route routed;
     private final Kind kind;
     private final Sender sender;
+    private Runnable leaves = () -> {};
+    private long reachedAppAt;
     private boolean ended;
 
     BoxRequest(Agent agent, AppTenure tenure, Route route, Kind kind, Sender sender) {
@@ -57,7 +59,12 @@ final class BoxRequest extends AppRequest {
         return kind == one;
     }
 
+    long reachedAppAt() {
+        return reachedAppAt;
+    }
+
     void reachApp() {
+        reachedAppAt = agent.machine().world.now();
         sender.reachedApp(app);
     }
 
@@ -87,7 +94,9 @@ final class BoxRequest extends AppRequest {
     }
 
     /** From its app. */
-    void reply(boolean success) {
+    void reply(boolean success, Runnable ifItLeaves) {
+        leaves = ifItLeaves;
+        replyCame();
         noteFinished();
         if (ended) {
             return;
@@ -100,6 +109,17 @@ final class BoxRequest extends AppRequest {
         }
     }
 
+    /** The app has done its work, so this cuts nothing. */
+    @Override
+    protected void failUnsaved(String why) {
+        endAsFailed(why);
+    }
+
+    @Override
+    protected boolean isRead() {
+        return kind != Kind.WRITE;
+    }
+
     @Override
     protected boolean isPatient() {
         return sender.isPatient();
@@ -108,6 +128,7 @@ final class BoxRequest extends AppRequest {
     @Override
     protected void resumeReply() {
         if (!ended && replyMayLeave()) {
+            leaves.run();
             end(() -> sender.served(bindingVersion()));
         }
     }

@@ -16,6 +16,7 @@ import lamplighter.apps.AppHost;
 import lamplighter.apps.AppRun;
 import lamplighter.apps.AppTimeouts;
 import lamplighter.apps.HostedApps;
+import lamplighter.apps.Keeper;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.StartQueue;
@@ -96,10 +97,10 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                     AppRef app,
                     Definition definition,
                     Urgency urgency,
-                    Consumer<String> resolved,
+                    Consumer<ImageLookup.Found> resolved,
                     Consumer<Optional<String>> ended) {
                 if (definition.lacksDigest()) {
-                    resolved.accept(latestBuild());
+                    resolved.accept(new ImageLookup.Found(latestBuild()));
                 }
                 fetch.run(app, definition, urgency, ended);
             }
@@ -277,6 +278,11 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                         Release.of(definition) == Release.UNKNOWN
                                 ? new ImageLookup.Missing("the registry has no such tag")
                                 : new ImageLookup.Found(latestBuild())));
+    }
+
+    @Override
+    public @Nullable Keeper keeper() {
+        return machine.fleet.keepsVolumes() ? agent.keeper() : null;
     }
 
     private String latestBuild() {

@@ -39,6 +39,7 @@ final class ModelRun implements AppRun {
     private final Release release;
     private final Duration idleTimeout;
     private final Hardware.Share share;
+    private final RunFiles files;
 
     private final Set<BoxRequest> inFlight = new LinkedHashSet<>();
     private @Nullable BoxRequest longRequest;
@@ -60,6 +61,7 @@ final class ModelRun implements AppRun {
         this.listener = listener;
         fleet = apps.agent.machine().fleet;
         traffic = apps.traffic;
+        files = new RunFiles(apps, app.app());
         cost = fleet.costOf(app.app().name());
         release = Release.of(app.definition());
         idleTimeout = app.definition().idleTimeout().orElse(fleet.workload().idleTimeout());
@@ -248,6 +250,8 @@ final class ModelRun implements AppRun {
     private void execute() {
         fetching = false;
         executing = true;
+        files.mount(app, this::loseVolume);
+        files.writeByChance(0.3);
         startUp(cost.start().isZero() ? 0 : START_STEPS);
         if (!gone) {
             listener.started();
@@ -291,6 +295,12 @@ final class ModelRun implements AppRun {
         }
     }
 
+    private void loseVolume() {
+        fleet.observer().mayMove(app.app().name());
+        ending = true;
+        traffic.after(upTo(0.05), () -> exit(Exit.INTERRUPTED, "its volume has ended"));
+    }
+
     private void killForMemory() {
         fleet.observer().killedForMemory(apps.agent, app.app());
         ending = true;
@@ -330,7 +340,8 @@ final class ModelRun implements AppRun {
 
     private void answer(BoxRequest request, boolean success) {
         if (inFlight.remove(request)) {
-            request.reply(success);
+            files.writeByChance(request.is(BoxRequest.Kind.WRITE) ? 1 : 0.1);
+            request.reply(success, files.output(request.reachedAppAt()));
         }
     }
 
@@ -340,6 +351,7 @@ final class ModelRun implements AppRun {
                 if (apps.mayRun() && apps.random.chance(0.2)) {
                     commitUnasked();
                 }
+                files.writeByChance(0.5);
                 workByItself();
             }
         });
@@ -348,7 +360,14 @@ final class ModelRun implements AppRun {
     /** A run's token dies with it. */
     private void commit(Consumer<AppTenure.Commit> then) {
         if (!gone) {
-            apps.commit(app, then);
+            files.writeByChance(0.5);
+            Runnable shown = files.output(fleet.world().now());
+            apps.commit(app, outcome -> {
+                if (outcome == AppTenure.Commit.SAVED) {
+                    shown.run();
+                }
+                then.accept(outcome);
+            });
         }
     }
 
@@ -379,6 +398,8 @@ final class ModelRun implements AppRun {
                 fleet.observer().neverReady(app);
             }
             gone = true;
+            files.writeByChance(0.3);
+            files.unmount();
             share.close();
             apps.ended(app.slot(), this);
             listener.gone(how, why);

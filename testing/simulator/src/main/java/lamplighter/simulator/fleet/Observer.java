@@ -64,6 +64,15 @@ public interface Observer {
     /** The box has ended a request that an app was working on, though its lease was running. */
     default void cut(Agent agent, Tenure tenure, Route route) {}
 
+    /** A run has changed its volume, whose latest write was {@code over}. */
+    default void fileWritten(long write, long over) {}
+
+    /** The bucket has acknowledged a save with that write. */
+    default void fileSaved(long write) {}
+
+    /** A reply or a commit has got out, which was made when that was the volume's latest write. It is 0 for a run with no volume. */
+    default void fileShown(Agent agent, AppRef app, long write, long askedAt) {}
+
     default void committing(RunTenure app, long count) {}
 
     default void committed(RunTenure app, long count, AppTenure.Commit outcome) {}

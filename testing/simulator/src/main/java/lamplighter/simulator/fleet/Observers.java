@@ -126,6 +126,27 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void fileWritten(long write, long over) {
+        for (Observer observer : all) {
+            observer.fileWritten(write, over);
+        }
+    }
+
+    @Override
+    public void fileSaved(long write) {
+        for (Observer observer : all) {
+            observer.fileSaved(write);
+        }
+    }
+
+    @Override
+    public void fileShown(Agent agent, AppRef app, long write, long askedAt) {
+        for (Observer observer : all) {
+            observer.fileShown(agent, app, write, askedAt);
+        }
+    }
+
+    @Override
     public void committing(RunTenure app, long count) {
         for (Observer observer : all) {
             observer.committing(app, count);

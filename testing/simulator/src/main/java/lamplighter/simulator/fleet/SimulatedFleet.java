@@ -35,6 +35,7 @@ public final class SimulatedFleet {
     private final Map<String, AppCost> costs = new HashMap<>();
     private Workload workload = Workload.FREE;
     private boolean harmIsOver;
+    private boolean keepsVolumes;
     private boolean edgesHaveDisks;
     private boolean mayMove;
     private long count;
@@ -203,6 +204,15 @@ public final class SimulatedFleet {
 
     boolean isHarmOver() {
         return harmIsOver;
+    }
+
+    /** Before its boxes start. */
+    public void keepVolumes() {
+        keepsVolumes = true;
+    }
+
+    boolean keepsVolumes() {
+        return keepsVolumes;
     }
 
     public Workload workload() {

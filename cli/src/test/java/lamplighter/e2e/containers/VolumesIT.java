@@ -1,0 +1,201 @@
+package lamplighter.e2e.containers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
+import lamplighter.e2e.Installed;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * An app keeps notes in SQLite, in both journal modes, and in plain files, and never syncs. Clients write and read through each event.
+ * Every test ends by finding all that any client was ever told. A box that has gone is replaced by one with an empty disk.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class VolumesIT {
+    private static final String HOSTNAME = "notes.example";
+
+    private final Map<String, Daemon> boxes = new HashMap<>();
+    private Path layout;
+    private Cluster cluster;
+    private Daemon edge;
+    private NoteWriters clients;
+    private Daemon owner;
+    private int started;
+
+    @BeforeAll
+    void startFleet(@TempDir Path dir) {
+        layout = TestImages.layout();
+        cluster = Cluster.start(dir);
+        cluster.ok("cluster", "set", "rebalance=off");
+        edge = cluster.edge("e");
+        haveTwoBoxes();
+        assertThat(create("notes")).contains("Its volume keeps /data.");
+        clients = new NoteWriters(edge, HOSTNAME);
+    }
+
+    @BeforeEach
+    void write() {
+        haveTwoBoxes();
+        clients.start();
+        owner = boxes.get(servingBox());
+    }
+
+    @AfterEach
+    void nothingIsLost() throws InterruptedException {
+        clients.close();
+        clients.assertAllAreKept();
+    }
+
+    @AfterAll
+    void stopFleet() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aSleep() throws InterruptedException {
+        clients.close();
+        int sleeps = sleeps();
+        cluster.ok("apps", "set", "notes", "idle-timeout=200ms");
+        await().atMost(Cluster.PATIENCE).until(() -> sleeps() > sleeps);
+        cluster.ok("apps", "set", "notes", "idle-timeout=");
+    }
+
+    @Test
+    void aDeployAndItsRollback() {
+        cluster.ok("apps", "deploy", "notes", "env.EDITION=2");
+        clients.awaitMore();
+        assertThat(cluster.ok("apps", "rollback", "notes")).contains("Its volume keeps /data.");
+        clients.awaitMore();
+    }
+
+    @Test
+    void aFolderThatIsTakenAwayKeepsItsData() throws InterruptedException {
+        clients.close();
+        cluster.ok("apps", "deploy", "notes", "volume=off");
+        assertThat(edge.request("GET", HOSTNAME, "/wal").body()).isEmpty();
+        cluster.ok("apps", "deploy", "notes", "volume=/data");
+    }
+
+    @Test
+    void aDrain() {
+        cluster.ok("drain", owner.name());
+        awaitAnotherBox();
+        cluster.ok("undrain", owner.name());
+    }
+
+    @Test
+    void anUpgradeInPlace() {
+        long wakes = wakes();
+        Installed.upgrade(owner);
+        clients.awaitMore();
+        assertThat(wakes()).isEqualTo(wakes);
+        // The next test may need the agent's own process.
+        cluster.ok("drain", owner.name());
+        boxes.remove(owner.name());
+        awaitAnotherBox();
+    }
+
+    @Test
+    void theLossOfItsBoxWithItsDisk() {
+        owner.powerOff();
+        boxes.remove(owner.name());
+        awaitAnotherBox();
+    }
+
+    @Test
+    void aPausePastTheLease() {
+        List<ProcessHandle> machine = Stream.concat(
+                        Stream.of(owner.process().toHandle()), owner.process().descendants())
+                .toList();
+        Daemon.signal("STOP", machine);
+        try {
+            awaitAnotherBox();
+        } finally {
+            // The app and its keeper wake first, with requests in hand.
+            Daemon.signal("CONT", machine.reversed());
+        }
+        clients.awaitMore();
+    }
+
+    @Test
+    void anOutageOfTheBucket() {
+        cluster.store().signal("STOP");
+        try {
+            var write = CompletableFuture.supplyAsync(
+                    () -> edge.request("POST", HOSTNAME, "/files/note-in-the-outage"),
+                    Thread.ofPlatform().daemon()::start);
+            assertThat(write.join().statusCode()).isGreaterThan(500);
+        } finally {
+            cluster.store().signal("CONT");
+        }
+        clients.awaitMore();
+    }
+
+    @Test
+    void anAppWhoseHeadIsGoneIsRefused() {
+        create("unlucky");
+        edge.awaitReply("unlucky.example", reply -> reply.statusCode() == 200);
+        String id = cluster.json("apps", "show", "unlucky").path("id").asText();
+        try (var objects = cluster.storedObjects()) {
+            objects.tags("volumes/" + id).keySet().forEach(objects::delete);
+        }
+
+        assertThat(edge.request("POST", "unlucky.example", "/files/note-1").statusCode())
+                .isGreaterThan(500);
+        edge.awaitReply("unlucky.example", reply -> {
+            assertThat(reply.statusCode()).isNotEqualTo(200);
+            return reply.headers().allValues("Lamplighter-Refused").contains("state-lost");
+        });
+    }
+
+    private String create(String app) {
+        String said = cluster.ok("apps", "create", app, "image=oci:" + layout + ":notes", "volume=/data");
+        cluster.ok("hosts", "add", app + ".example", "--app", app);
+        return said;
+    }
+
+    private void haveTwoBoxes() {
+        while (boxes.size() < 2) {
+            String name = "box" + ++started;
+            boxes.put(name, cluster.box(name, "--app-runtime=runc", "--app-image-dir=" + layout));
+        }
+        for (Daemon box : boxes.values()) {
+            await().atMost(Cluster.PATIENCE)
+                    .ignoreExceptions()
+                    .until(() -> edge.admin("/v1/members").body().contains('"' + box.name() + '"'));
+        }
+    }
+
+    private String servingBox() {
+        return edge.awaitReply(HOSTNAME, reply -> reply.statusCode() == 200).body();
+    }
+
+    private void awaitAnotherBox() {
+        edge.awaitReply(
+                HOSTNAME, reply -> reply.statusCode() == 200 && !reply.body().equals(owner.name()));
+        clients.awaitMore();
+    }
+
+    private int sleeps() {
+        return owner.log().split("app notes is asleep", -1).length;
+    }
+
+    private long wakes() {
+        return owner.log().split("app notes woke", -1).length;
+    }
+}
