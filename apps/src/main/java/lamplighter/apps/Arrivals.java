@@ -92,7 +92,7 @@ final class Arrivals {
         listeners.add(listener);
     }
 
-    /** @param prepared gets any failure, unless the notice ends first */
+    /** @param prepared gets any failure, or none if the notice ends first */
     void add(Notice notice, Consumer<Optional<String>> prepared) {
         Arrival earlier = byApp.get(notice.app().id());
         if (earlier != null) {
@@ -118,6 +118,13 @@ final class Arrivals {
                 .forEach(arrival -> end(arrival, claimed));
     }
 
+    void callOff(Notice notice) {
+        Arrival arrival = byApp.get(notice.app().id());
+        if (arrival != null && arrival.notice.equals(notice)) {
+            end(arrival, false);
+        }
+    }
+
     /** The incarnation is over. */
     void callOffAll() {
         List.copyOf(byApp.values()).forEach(arrival -> end(arrival, false));
@@ -127,6 +134,9 @@ final class Arrivals {
         byApp.remove(arrival.notice.app().id());
         if (preparer != null && !claimed) {
             preparer.callOff(arrival.notice.app());
+        }
+        if (arrival.awaited > 0) {
+            arrival.prepared.accept(Optional.empty());
         }
         listeners.forEach(listener -> listener.ended(arrival.notice, claimed));
     }

@@ -298,6 +298,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void callOff(Notice notice) {
+        traffic.execute(() -> box.arrivals.callOff(notice));
+    }
+
+    @Override
     public boolean needsPreparedTakers() {
         return host.preparer() != null;
     }

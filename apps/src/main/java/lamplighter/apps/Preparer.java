@@ -138,7 +138,7 @@ public final class Preparer {
         return lead;
     }
 
-    /** @param ended gets any failure, unless the app is called off, has another notice, or is woken first */
+    /** @param ended gets any failure, unless the app is called off or has another notice first */
     void prepare(Notice notice, Consumer<Optional<String>> ended) {
         Job begun = running.get(notice.app());
         if (begun != null && begun.definition().equals(notice.definition())) {
@@ -203,7 +203,8 @@ public final class Preparer {
 
     void setAwake(AppRef app, boolean isAwake) {
         if (isAwake) {
-            queued.remove(app);
+            Optional.ofNullable(queued.remove(app))
+                    .ifPresent(job -> traffic.execute(() -> job.ended.accept(Optional.empty())));
             awake.add(app);
         } else {
             awake.remove(app);

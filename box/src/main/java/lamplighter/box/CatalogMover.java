@@ -7,6 +7,8 @@ import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.binding.Order;
 import org.jspecify.annotations.Nullable;
 
 /** Moves apps in the {@link SideContext}. */
@@ -21,6 +23,11 @@ final class CatalogMover implements Mover {
     @Override
     public CompletableFuture<Boolean> moveOut(AppRef app, int slot, @Nullable String toBox, boolean urgent) {
         return aside(shared -> shared.moveOut(app, slot, toBox, urgent));
+    }
+
+    @Override
+    public CompletableFuture<Void> moveToDeploy(Order.Deploy order, Definition version) {
+        return aside(shared -> shared.moveToDeploy(order, version));
     }
 
     @Override

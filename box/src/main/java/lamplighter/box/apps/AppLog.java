@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.time.Duration;
+import java.util.Optional;
 import lamplighter.apps.AppEvents;
 
 /**
@@ -67,13 +68,25 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     }
 
     @Override
+    public void noticed(String app) {
+        LOG.log(INFO, "app " + app + " was noticed");
+    }
+
+    @Override
+    public void standsBy(String app, Optional<String> failure) {
+        failure.ifPresentOrElse(
+                why -> LOG.log(WARNING, "could not fetch the image of app " + app + " as its standing heir: " + why),
+                () -> LOG.log(INFO, "keeping the image of app " + app + " as its standing heir"));
+    }
+
+    @Override
     public void prepared(String app, Duration took) {
         LOG.log(INFO, "app " + app + " was prepared in " + took.toMillis() + " ms");
     }
 
     @Override
     public void notPrepared(String app, String why) {
-        LOG.log(WARNING, "app " + app + " was not prepared: the step " + why);
+        LOG.log(WARNING, "app " + app + " was not prepared: " + why);
     }
 
     @Override

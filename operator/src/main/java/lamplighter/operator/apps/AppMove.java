@@ -123,6 +123,22 @@ public final class AppMove {
                         () -> new AppMove(session, changes, false, urgent).moveOut(app, slot, box)));
     }
 
+    /** Into a slot with that constraint on that box, which the app has left for a deploy that has failed. */
+    static CompletableFuture<Integer> backTo(
+            Context context, HostChanges changes, AppRow app, Constraint constraint, String box) {
+        return Session.once(
+                context,
+                session -> session.within(
+                        Order.USUAL_LIMIT,
+                        "the move has not ended in time",
+                        () -> session.roster()
+                                .thenCompose(_ -> new AppMove(session, changes, true, true)
+                                        .transfer(
+                                                app,
+                                                new SlotClass(constraint, false),
+                                                new SlotMove(session, changes, box)))));
+    }
+
     private CompletableFuture<Boolean> moveOut(AppRef ref, int slot, @Nullable String box) {
         return isAlone(slot)
                 .thenCompose(alone -> alone
@@ -156,7 +172,9 @@ public final class AppMove {
 
     private CompletableFuture<Integer> transfer(AppRow app, SlotClass wanted, SlotMove to) {
         return to.slotFor(app, wanted)
-                .thenCompose(slot -> awaitLull(app)
+                .thenCompose(slot -> new TakerPreparation(session, changes.orders(), app, slot)
+                        .ifServing()
+                        .thenCompose(_ -> awaitLull(app))
                         .thenCompose(_ -> byOperator ? to.pin(slot) : completedFuture(true))
                         .thenCompose(isThere -> isThere ? changes.moveApp(app, slot, wanted) : completedFuture(false))
                         .thenCompose(moved -> moved ? completedFuture(slot) : again(app, wanted, to)));

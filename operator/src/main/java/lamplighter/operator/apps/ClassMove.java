@@ -73,6 +73,7 @@ public final class ClassMove {
 
     private CompletableFuture<Boolean> transfer(AppRow row, int slot, SlotClass next) {
         return awaitBox(session, slot)
+                .thenCompose(_ -> new TakerPreparation(session, changes.orders(), row, slot).ifServing())
                 .thenCompose(_ -> changes.orders().awaitLull(row, true))
                 .thenCompose(_ -> changes.moveApp(row, slot, next));
     }

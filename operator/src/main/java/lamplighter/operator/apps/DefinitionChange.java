@@ -1,6 +1,7 @@
 package lamplighter.operator.apps;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * other change is lost. Its {@link Intent} says whether it has been made already, or must not be any more.
  *
  * <p>The command stores a version itself only if that needs nothing of a box. To deploy one, or to look up its image's tag, is an order
- * to the app's owner, whose answer stores the version.
+ * to the app's owner, whose answer stores the version. The owner also {@linkplain DeployMove moves} an app whose new version may not run on its box.
  */
 final class DefinitionChange {
     enum Kind {
@@ -57,6 +59,9 @@ final class DefinitionChange {
 
     private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
+    /** A deploy that has followed its app is ordered again within a moment, unless the box that moved it has died. */
+    private static final Duration ORDERED_AGAIN_WITHIN = Duration.ofSeconds(15);
 
     private final Context context;
     private final HostChanges changes;
@@ -82,6 +87,14 @@ final class DefinitionChange {
     private long versionDrafted;
     private boolean hasSteered;
     private boolean looksUp;
+
+    /** Whether the next order leaves it to the owner to move the app. Only a draft can tell. */
+    private boolean ownerMayMove;
+
+    /** The box that the app was on when its owner was left to move it. It has the old version's image. */
+    private @Nullable Member home;
+
+    private @Nullable LocalTick unorderedSince;
 
     /**
      * A lookup's change has been found made, and the next order only awaits the owner's word. The bucket has a box's write a moment before
@@ -140,7 +153,7 @@ final class DefinitionChange {
             FormatCheck.requireNewest(read.roster(), "a request id");
         }
         Order order = isForItsBox() && !onlyConfirms
-                ? new Order.Deploy(app, row.offset(), context.uniqueId())
+                ? new Order.Deploy(app, row.offset(), context.uniqueId(), ownerMayMove)
                 : new Order.Define(app.id(), context.uniqueId());
         Orders orders = changes.orders();
         beforehand = Futures::done;
@@ -187,7 +200,7 @@ final class DefinitionChange {
                 && !conditions().admit(AppDefinitions.tagOf(app, versions))) {
             return refuse(versions, ConditionCheck.failed("app %s has changed since it was read".formatted(app)));
         } else if (versions.deploying() != null) {
-            return waitWhile("another deploy is under way", limit);
+            return awaitDeploy(read, binding, versions.lastAsked());
         }
         Optional<String> overtaken = versions.mayRun() ? intent.overtakenIn(versions) : Optional.empty();
         if (overtaken.isPresent()) {
@@ -202,19 +215,28 @@ final class DefinitionChange {
         boolean needsItsPlace = isForItsBox()
                 || (kind == Kind.SET
                         && !next.constraint().equals(versions.current().constraint()));
+        boolean leavesItToOwner =
+                deploys() && read.roster().format() == Format.NEWEST && !isSteered(read, next.constraint());
         if (kind == Kind.SET && !looksUp && intent.id() == null && versions.hasAsCurrent(next)) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
             return after(() -> state.isDefined() ? registry.markDefined(app, null) : storeEmptyRecord(read));
-        } else if (needsItsPlace && !isSteered(read, next.constraint())) {
+        } else if (ownerMayMove != leavesItToOwner) {
+            ownerMayMove = leavesItToOwner;
+            return after(Futures::done);
+        } else if (needsItsPlace && !ownerMayMove && !isSteered(read, next.constraint())) {
             hasSteered = true;
             return after(() -> steer(next.constraint()));
         } else if (isForItsBox() && binding.holder(read.roster()) == null) {
             return waitWhile(
                     looksUp ? "no box has its slot, and only a box can look up a tag" : "no box has its slot",
                     Order.USUAL_LIMIT);
-        } else if (needsItsPlace && !new Placed(binding, read.roster()).suitsItsClass()) {
+        } else if (needsItsPlace && !ownerMayMove && !new Placed(binding, read.roster()).suitsItsClass()) {
             return waitWhile("its slot has not reached a box that it may use", limit);
+        }
+        if (ownerMayMove && home == null) {
+            hasSteered = true;
+            home = new Placed(binding, read.roster()).owner();
         }
         versionDrafted = next.version();
         waitingSince = null;
@@ -245,7 +267,28 @@ final class DefinitionChange {
         return (given.lacksDigest() && kind == Kind.SET)
                 || ((given.lacksDigest() || mayGetFolders)
                         && roster.format() == Format.NEWEST
-                        && Placed.hasBoxFor(roster, given.constraint()));
+                        && roster.hasBoxFor(given.constraint()));
+    }
+
+    /** Nobody would end a deploy that has lost its order on the way to another slot. */
+    private Optional<List<DefinitionEdit>> awaitDeploy(AppRegistry.Read read, Binding binding, long version) {
+        unorderedSince = binding.ordersDeployOf(app.id()) ? null : requireNonNullElse(unorderedSince, context.now());
+        if (unorderedSince == null || !context.elapsed(unorderedSince, ORDERED_AGAIN_WITHIN)) {
+            return waitWhile("another deploy is under way", limit);
+        }
+        unorderedSince = null;
+        var end = new DefinitionEdit.EndDeploy(app, Versions.Ending.INTERRUPTED, "the app was moved");
+        return after(() -> changes.orders()
+                .giveWith(
+                        rowIn(read),
+                        read.catalog(),
+                        new Order.Define(app.id(), context.uniqueId()),
+                        began.plus(limit).leftAt(context.now()),
+                        (latest, state, catalog) -> state.versions().lastAsked() != version
+                                        || latest.ordersDeployOf(app.id())
+                                        || mayHaveMoved(app, catalog, latest)
+                                ? Optional.empty()
+                                : Optional.of(List.of(end))));
     }
 
     private SortedMap<String, String> arguments() {
@@ -289,7 +332,7 @@ final class DefinitionChange {
                                 : Optional.of(List.of(nothing)));
     }
 
-    private static boolean mayHaveMoved(AppRef app, long catalog, Binding binding) {
+    static boolean mayHaveMoved(AppRef app, long catalog, Binding binding) {
         return binding.fenceOf(app.id()) > catalog
                 || binding.orders().stream()
                         .anyMatch(order -> order instanceof Order.Adopt adopt
@@ -411,7 +454,19 @@ final class DefinitionChange {
         if (!hasSteered && keys.keySet().stream().noneMatch(DefinitionKeys::places)) {
             return Futures.done();
         }
-        return registry.read().thenCompose(read -> isSteered(read, stored) ? Futures.done() : steer(stored));
+        return registry.read().thenCompose(read -> isSteered(read, stored) ? Futures.done() : steerHome(read, stored));
+    }
+
+    /** The registry may no longer have the image that the app's former box has. */
+    private CompletableFuture<Void> steerHome(AppRegistry.Read read, Constraint stored) {
+        Member box = home;
+        AppRow row = rowIn(read);
+        if (box == null || !box.profile().meets(stored) || read.roster().heirNumber(row.slot()) == box.number()) {
+            return steer(stored);
+        }
+        return AppMove.backTo(context, changes, row, stored, box.box())
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(_ -> steer(stored));
     }
 
     private boolean isSteered(AppRegistry.Read read, Constraint constraint) {

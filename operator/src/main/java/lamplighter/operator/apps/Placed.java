@@ -11,7 +11,6 @@ import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Range;
-import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -45,14 +44,7 @@ record Placed(Binding binding, Roster roster) {
     boolean suitsItsClass() {
         Constraint constraint = roster.classOf(binding.slot()).constraint();
         Member owner = owner();
-        return (owner != null && owner.profile().meets(constraint) && !hasRider()) || !hasBoxFor(roster, constraint);
-    }
-
-    static boolean hasBoxFor(Roster roster, Constraint constraint) {
-        return roster.members().stream()
-                .anyMatch(box -> box.state() == BoxState.SERVING
-                        && !roster.isDrained(box.profile())
-                        && box.profile().meets(constraint));
+        return (owner != null && owner.profile().meets(constraint) && !hasRider()) || !roster.hasBoxFor(constraint);
     }
 
     boolean hasRider() {

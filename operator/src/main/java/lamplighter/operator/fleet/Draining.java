@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * holds until it is taken off. A slot that no other box may run, or has room for, stays and is served.
  */
 public final class Draining {
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
+
     private final Session session;
     private final DrainTarget target;
     private final RosterConditions conditions;
@@ -64,6 +66,11 @@ public final class Draining {
     /** Whether a box was marked before, and so may have released some slots. */
     private boolean repeated;
 
+    /** What one of the boxes says that a slot waits for, by the last look at its beat. */
+    private @Nullable String awaited;
+
+    private LocalTick lookedAt;
+
     private Draining(Session session, String command, DrainTarget target, Progress progress) {
         conditions = new RosterConditions(
                 session.context().sentBy(session.sender()), command, new TreeSet<>(target.marks()));
@@ -71,6 +78,7 @@ public final class Draining {
         this.target = target;
         this.progress = progress;
         boxes.addAll(target.boxes());
+        lookedAt = session.context().now();
     }
 
     /**
@@ -242,12 +250,14 @@ public final class Draining {
         boolean noneFit = !target.members(roster).isEmpty()
                 && boxes.stream().noneMatch(box -> DrainChecks.isUnconfirmed(roster, box))
                 && Fitness.of(roster, _ -> false).fit().isEmpty();
-        String remedy = noneFit
-                ? "no other box is fit to take them; see 'lamplighter boxes'. A clean restart ends a box's probation"
-                : !left.isEmpty() && left.stream().allMatch(slot -> isOurs(roster.heir(slot)))
-                        ? "no other box has had room to start them yet, and they move once one has; see 'lamplighter status'"
-                        : "see 'lamplighter status'. 'lamplighter evict %s' does not need its help"
-                                .formatted(boxes.size() == 1 ? String.join("", boxes) : "BOX");
+        String remedy = awaited != null
+                ? "its apps serve on, waiting for " + awaited
+                : noneFit
+                        ? "no other box is fit to take them; see 'lamplighter boxes'. A clean restart ends a box's probation"
+                        : !left.isEmpty() && left.stream().allMatch(slot -> isOurs(roster.heir(slot)))
+                                ? "no other box has had room to start them yet, and they move once one has; see 'lamplighter status'"
+                                : "see 'lamplighter status'. 'lamplighter evict %s' does not need its help"
+                                        .formatted(boxes.size() == 1 ? String.join("", boxes) : "BOX");
         return "%s marked as drained, but the hostnames have not all moved after %s; %s"
                 .formatted(target.is(), Spans.text(limit), remedy);
     }
@@ -255,8 +265,11 @@ public final class Draining {
     private CompletableFuture<Boolean> isEmpty(Roster roster) {
         checkMarked(roster);
         noteSlots(roster);
-        return dropMoved(roster).thenCompose(_ -> {
-            progress.update("Moving slots", given.size() - left.size(), given.size());
+        return dropMoved(roster).thenCompose(_ -> lookAtWaits(roster)).thenCompose(_ -> {
+            progress.update(
+                    awaited == null ? "Moving slots" : "Waiting for " + awaited,
+                    given.size() - left.size(),
+                    given.size());
             if (left.isEmpty()) {
                 var holding = new HashSet<String>();
                 return session.each(
@@ -271,6 +284,24 @@ public final class Draining {
             earlierBeats.clear();
             return checkCanMove(roster);
         });
+    }
+
+    private CompletableFuture<Void> lookAtWaits(Roster roster) {
+        if (!session.context().elapsed(lookedAt, LOOK_EVERY)) {
+            return Futures.done();
+        }
+        lookedAt = session.context().now();
+        var waits = new TreeMap<Integer, String>();
+        return session.each(
+                        target.members(roster),
+                        member -> new Beats(session)
+                                .read(member.box())
+                                .thenAccept(stored -> stored.map(Beats.Stored::beat)
+                                        .map(beat -> beat.load().readiness())
+                                        .ifPresent(readiness -> readiness
+                                                .waiting()
+                                                .forEach(slot -> waits.put(slot.slot(), slot.awaits())))))
+                .thenRun(() -> awaited = waits.values().stream().findFirst().orElse(null));
     }
 
     private CompletableFuture<Void> dropMoved(Roster roster) {

@@ -238,6 +238,12 @@ public final class HostChanges {
         });
     }
 
+    /** Completes with an open slot of that class that has room for an app. */
+    public CompletableFuture<Integer> anySlot(SlotClass wanted) {
+        return writer.edit(
+                Stream.empty(), Progress.NONE, draft -> draft.dealer().deal(wanted));
+    }
+
     /** Completes with an open slot of that class, which has no app. A new one goes to that member first. */
     public CompletableFuture<Integer> emptySlot(SlotClass wanted, int member) {
         return writer.edit(

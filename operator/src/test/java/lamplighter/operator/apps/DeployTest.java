@@ -17,7 +17,6 @@ import lamplighter.protocol.state.binding.Binding;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeployTest extends DefinedFleet {
     @Test
@@ -57,9 +56,6 @@ class DeployTest extends DefinedFleet {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G553-failed-deploy-leaves-the-image-behind.md",
-            withExceptions = AssertionError.class)
     void aFailedDeployToMorePoolsLeavesTheAppOnTheBoxThatHasItsImage() {
         deploy("image=old", "pools=pool");
         world.await(definitions.set(NEIGHBOUR, keys("pools=pool")));

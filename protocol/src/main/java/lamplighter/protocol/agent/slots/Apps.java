@@ -154,7 +154,7 @@ public interface Apps {
     /**
      * Fetches the app's code and data. Nothing of the app may act. A later notice for the same app takes this one's place.
      *
-     * @param prepared gets any failure, unless the notice ends first
+     * @param prepared gets any failure. A notice that ends first counts as prepared, since nothing waits for it any more.
      */
     default void prepare(Notice notice, Consumer<Optional<String>> prepared) {
         prepared.accept(Optional.empty());
@@ -162,6 +162,9 @@ public interface Apps {
 
     /** @param claimed true once the slot is this box's, after the wakes of its apps. False calls the slot's notices off. */
     default void endNotices(int slot, boolean claimed) {}
+
+    /** Ends that notice alone, unless it has ended. */
+    default void callOff(Notice notice) {}
 
     /** Whether a planned move is to wait until its taker has prepared the slot's awake apps. */
     default boolean needsPreparedTakers() {

@@ -12,6 +12,7 @@ import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
@@ -20,6 +21,8 @@ import lamplighter.protocol.state.binding.BindingEdit;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.SavedState;
+import lamplighter.protocol.state.roster.Member;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +100,9 @@ final class HeldDefinitions {
             } else if (asked == null) {
                 fail(order, "the bucket has lost its definition", done);
                 return;
+            } else if (order.mayMove() && mustLeaveFor(asked.definition().constraint())) {
+                move(order, asked.definition(), done);
+                return;
             }
             Definition draft = withKnownSecrets(
                     order.app(), asked.definition(), state.versions().current());
@@ -118,6 +124,24 @@ final class HeldDefinitions {
                                 }
                             }));
         });
+    }
+
+    /** With no box to go to, the deploy fails here, and says what this box lacks. */
+    private boolean mustLeaveFor(Constraint constraint) {
+        Roster roster = ownership.roster();
+        Member self = roster.member(ownership.self().number());
+        return self != null && !self.profile().meets(constraint) && roster.hasBoxFor(constraint);
+    }
+
+    private void move(Order.Deploy order, Definition version, Runnable done) {
+        var _ = ownership
+                .mover()
+                .moveToDeploy(order, version)
+                .whenComplete((_, failure) -> onProtocolThread(() -> {
+                    if (failure != null) {
+                        fail(order, String.valueOf(Futures.cause(failure).getMessage()), done);
+                    }
+                }));
     }
 
     /** A secret is never sealed alike twice, and only a box can open it. Without this, a repeat would become its own rollback's target. */

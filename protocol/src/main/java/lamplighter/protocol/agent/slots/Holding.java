@@ -590,6 +590,7 @@ public final class Holding implements Tenure {
         Binding unfolded = nextVersion(orders::hasStopped)
                 .carryOut(orders::isDone)
                 .declining(orders.tooBusy())
+                .unprepared(orders.unprepared())
                 .commit(due)
                 .finish();
         if (unfolded.state().needsFolding()) {

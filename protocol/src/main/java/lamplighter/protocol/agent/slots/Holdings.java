@@ -86,6 +86,7 @@ public final class Holdings {
     private final RosterFollower follower;
     private final ExpectedRoster expected;
     private final Apps apps;
+    private final Mover mover;
     private final Host host;
     private final Budget budget;
     private final OpenSlots openSlots;
@@ -149,6 +150,7 @@ public final class Holdings {
         this.self = self;
         this.follower = follower;
         this.apps = apps;
+        this.mover = mover;
         this.host = host;
         reconciled = known;
         floor = follower.roster().floor();
@@ -167,7 +169,7 @@ public final class Holdings {
         keptImages = new KeptImages(ownership, host::sendToMember);
         takerBeats = new TakerBeats(context, budget);
         trials = new Trials(ownership);
-        startGate = new StartGate(ownership, mover);
+        startGate = new StartGate(ownership);
 
         access = new BindingAccess(ownership, Binding.NO_SLOT, host::beatSoon);
         hangingKeys = new HangingKeys(ownership, host::beatSoon);
@@ -695,6 +697,11 @@ public final class Holdings {
         @Override
         public TakerBeats takerBeats() {
             return takerBeats;
+        }
+
+        @Override
+        public Mover mover() {
+            return mover;
         }
 
         @Override

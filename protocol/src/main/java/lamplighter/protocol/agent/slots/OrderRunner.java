@@ -32,6 +32,9 @@ final class OrderRunner {
     /** The apps that had no quiet moment, by the key of the order that asked for one. */
     private final Map<Object, AppId> tooBusy = new LinkedHashMap<>();
 
+    /** By the key of the order. */
+    private final Map<Object, Order.Unprepared> unprepared = new LinkedHashMap<>();
+
     /** Closed apps stay with the holding until no order names them, so that no request can open them anew meanwhile. */
     private final Set<HeldApp> closed = new LinkedHashSet<>();
 
@@ -45,6 +48,7 @@ final class OrderRunner {
     void review(List<Order> orders) {
         begun.keySet().retainAll(orders.stream().map(Order::key).collect(toSet()));
         tooBusy.keySet().retainAll(begun.keySet());
+        unprepared.keySet().retainAll(begun.keySet());
         for (HeldApp app : List.copyOf(closed)) {
             if (orders.stream().noneMatch(order -> order.evicts(app.app().id()))) {
                 closed.remove(app);
@@ -102,6 +106,10 @@ final class OrderRunner {
         return List.copyOf(tooBusy.values());
     }
 
+    List<Order.Unprepared> unprepared() {
+        return List.copyOf(unprepared.values());
+    }
+
     /** Whether the app has stopped, in order to leave the slot. */
     boolean hasStopped(AppId app) {
         return holding.binding().orders().stream()
@@ -127,6 +135,11 @@ final class OrderRunner {
                 ifHeld(restart.app(), done, app -> ownership.apps().restart(app, done));
             case Order.Define define -> holding.definitions().define(define, done);
             case Order.Deploy deploy -> holding.definitions().deploy(deploy, done);
+            case Order.Prepare prepare ->
+                ownership.preparation().forOrder(prepare, holding.binding(), failure -> {
+                    failure.ifPresent(why -> unprepared.put(order.key(), new Order.Unprepared(prepare.request(), why)));
+                    done.run();
+                });
             case Order.Fence fence -> fence(fence, done);
             case Order.Stop stop -> ifHeld(stop.app(), done, app -> evict(app, done));
             case Order.Drop drop ->

@@ -40,6 +40,8 @@ interface OwnershipContext {
 
     TakerBeats takerBeats();
 
+    Mover mover();
+
     /** Whether the agent is shutting down, and has waited for its takers for as long as it may. */
     boolean mustStopNow();
 

@@ -24,6 +24,7 @@ import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Readiness;
 import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.binding.StateTree;
 import lamplighter.protocol.state.budget.Job;
@@ -201,6 +202,37 @@ final class Preparation {
         });
     }
 
+    /**
+     * For an app that is to join a slot which this box holds.
+     *
+     * @param ended gets any failure
+     */
+    void forOrder(Order.Prepare order, Binding binding, Consumer<Optional<String>> ended) {
+        var notice = new Notice(
+                order.app(),
+                order.from(),
+                true,
+                new AppLoad(order.app().name(), order.app().id(), binding.slot(), 0, 0, 0, null, null),
+                new AppTenure.State.Known(null, order.definition(), null, order.volume()),
+                binding,
+                binding.generation(),
+                false);
+        ownership
+                .apps()
+                .prepare(
+                        notice,
+                        failure -> context.scheduler().execute(() -> {
+                            context.after(
+                                    Order.USUAL_LIMIT, () -> ownership.apps().callOff(notice));
+                            ended.accept(failure.map(why -> shortened("box %s could not prepare it: %s"
+                                    .formatted(ownership.self().box(), why))));
+                        }));
+    }
+
+    private static String shortened(String failure) {
+        return Ascii.truncate(failure, LONGEST_FAILURE, "...");
+    }
+
     /** For the beat, in which an owner that is to hand a slot over looks for this. */
     List<Readiness.Arriving> stated() {
         return bySlot.values().stream()
@@ -328,8 +360,7 @@ final class Preparation {
                 .prepare(
                         notice,
                         failure -> context.scheduler().execute(() -> {
-                            attempt.failure = failure.map(why -> Ascii.truncate(
-                                            "app %s: %s".formatted(notice.app(), why), LONGEST_FAILURE, "..."))
+                            attempt.failure = failure.map(why -> shortened("app %s: %s".formatted(notice.app(), why)))
                                     .orElse(null);
                             attempt.endedAt = context.now();
                         }));

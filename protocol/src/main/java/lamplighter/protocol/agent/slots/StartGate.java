@@ -11,7 +11,6 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.Constraint;
-import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -30,16 +29,14 @@ final class StartGate {
 
     private final OwnershipContext ownership;
     private final Context context;
-    private final Mover mover;
     private final Set<HeldApp> misfiled = new HashSet<>();
 
     /** For any thread. */
     private volatile Roster roster;
 
-    StartGate(OwnershipContext ownership, Mover mover) {
+    StartGate(OwnershipContext ownership) {
         this.ownership = ownership;
         this.context = ownership.context();
-        this.mover = mover;
         roster = ownership.roster();
     }
 
@@ -122,7 +119,9 @@ final class StartGate {
                 misfiled.remove(app);
                 return;
             }
-            var _ = mover.steer(app.app(), known.definition().constraint())
+            var _ = ownership
+                    .mover()
+                    .steer(app.app(), known.definition().constraint())
                     .whenComplete((_, failure) -> context.scheduler().execute(() -> {
                         misfiled.remove(app);
                         if (failure != null) {
@@ -138,9 +137,7 @@ final class StartGate {
     }
 
     private static boolean isBeingDeployed(HeldApp app) {
-        return app.tenure().binding().orders().stream()
-                .anyMatch(order -> order instanceof Order.Deploy deploy
-                        && deploy.app().id().equals(app.app().id()));
+        return app.tenure().binding().ordersDeployOf(app.app().id());
     }
 
     private Constraint classOf(HeldApp app) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param status of the current version
  * @param current the one that is wanted, on which the next change builds
  * @param earlier the last different version before that one to have served, to which a rollback returns
- * @param deploying the change that the box is carrying out, for exactly as long as its order waits in the binding
+ * @param deploying the change that the box is carrying out, while its order waits in the binding, or is on its way to the app's next slot
  * @param log how the last few changes ended, oldest first
  * @param changed leaves out the first version, whose keys say what it changed
  * @param failure why the current version, which has never served, did not start

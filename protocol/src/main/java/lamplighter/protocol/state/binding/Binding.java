@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause why it last changed hands, and {@code since} when
  * @param awaits earlier owners that may still have been riding out an outage when the slot was claimed
  * @param declined apps that were too busy for the last {@link Order.Lull} that was asked of them
+ * @param unprepared the last few orders to prepare an app that have failed, in this generation
  */
 public record Binding(
         int slot,
@@ -67,6 +69,8 @@ public record Binding(
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<AppId> declined,
+
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Order.Unprepared> unprepared,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         SortedMap<AppId, FailedStarts> failedStarts,
@@ -99,6 +103,7 @@ public record Binding(
                 null,
                 "first placed",
                 now,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
@@ -187,6 +192,19 @@ public record Binding(
 
     public boolean holds(Order order) {
         return orders.stream().anyMatch(waiting -> waiting.key().equals(order.key()));
+    }
+
+    public boolean ordersDeployOf(AppId app) {
+        return orders.stream()
+                .anyMatch(order -> order instanceof Order.Deploy deploy
+                        && deploy.app().id().equals(app));
+    }
+
+    public Optional<String> whyNotPrepared(Order.Prepare order) {
+        return unprepared.stream()
+                .filter(answer -> answer.request().equals(order.request()))
+                .map(Order.Unprepared::why)
+                .findAny();
     }
 
     /** Whether this is that version by a box, or follows from it by operators' writes alone. */

@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The next version of a {@link Binding}, as it is being worked out. */
 public final class BindingEdit {
+    /** An operator looks for its answer about every second. */
+    private static final int UNPREPARED_KEPT = 8;
+
     private final Binding base;
     private final long sequence;
     private final String write;
     private final List<Order> orders;
     private final List<AppId> declined;
+    private final List<Order.Unprepared> unprepared;
     private final SortedMap<AppId, FailedStarts> failedStarts;
 
     private long generation;
@@ -44,6 +48,7 @@ public final class BindingEdit {
         this.write = write;
         orders = new ArrayList<>(base.orders());
         declined = new ArrayList<>(base.declined());
+        unprepared = new ArrayList<>(base.unprepared());
         failedStarts = new TreeMap<>(base.failedStarts());
         generation = base.generation();
         claims = base.claims();
@@ -76,6 +81,9 @@ public final class BindingEdit {
                 awaits,
                 List.copyOf(orders),
                 declined.stream().distinct().toList(),
+                unprepared.stream()
+                        .skip(Math.max(0, unprepared.size() - UNPREPARED_KEPT))
+                        .toList(),
                 failedStarts,
                 suspicion,
                 fences,
@@ -147,6 +155,12 @@ public final class BindingEdit {
         return this;
     }
 
+    /** Likewise. */
+    public BindingEdit unprepared(List<Order.Unprepared> answers) {
+        unprepared.addAll(answers);
+        return this;
+    }
+
     public BindingEdit suspicion(Suspicion next) {
         suspicion = next;
         return this;
@@ -183,7 +197,7 @@ public final class BindingEdit {
             }
             declined.removeIf(order::evicts);
             switch (order) {
-                case Order.HandOver _, Order.WriteBack _, Order.Fence _ -> {}
+                case Order.HandOver _, Order.WriteBack _, Order.Prepare _, Order.Fence _ -> {}
                 case Order.Stop stop -> fences = fences.leaving(stop.app(), stop.version());
                 case Order.Restart(AppId _, String _, Order.Lull(AppId app, boolean _)) -> declined.remove(app);
                 // New code may start where the old did not.
@@ -192,6 +206,8 @@ public final class BindingEdit {
                     suspicion = suspicion.holding(restart.app(), null);
                 }
                 case Order.Define define -> failedStarts.remove(define.app());
+                case Order.Deploy deploy
+                when deploy.mayMove() && stops(due, deploy.app().id()) -> {}
                 case Order.Deploy deploy -> endDeploy(deploy, Versions.Ending.INTERRUPTED, "the app was moved");
                 case Order.WriteOff off -> state(state.writingOff(off.page()));
                 case Order.Drop drop -> {
@@ -213,6 +229,10 @@ public final class BindingEdit {
         return commit(states);
     }
 
+    private static boolean stops(List<Order> orders, AppId app) {
+        return orders.stream().anyMatch(order -> order instanceof Order.Stop && order.evicts(app));
+    }
+
     /** A deploy ends once, so this changes nothing after its owner's own verdict. */
     private void endDeploy(Order order, Versions.Ending ending, String why) {
         if (order instanceof Order.Deploy deploy) {
@@ -221,6 +241,7 @@ public final class BindingEdit {
     }
 
     private BindingEdit changeHands(@Nullable Owner next, String why, StoreTime now) {
+        unprepared.clear();
         owner = next;
         cause = why;
         since = now;

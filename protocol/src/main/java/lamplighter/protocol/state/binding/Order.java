@@ -1,15 +1,21 @@
 package lamplighter.protocol.state.binding;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedSet;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.cluster.Hashes;
+import lamplighter.protocol.state.roster.Owner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Order.WriteOff.class),
     @JsonSubTypes.Type(Order.Define.class),
     @JsonSubTypes.Type(Order.Deploy.class),
+    @JsonSubTypes.Type(Order.Prepare.class),
     @JsonSubTypes.Type(Order.Fence.class),
     @JsonSubTypes.Type(Order.Stop.class),
     @JsonSubTypes.Type(Order.Drop.class),
@@ -91,8 +98,29 @@ public sealed interface Order {
      * Carries out the {@linkplain lamplighter.protocol.state.app.Versions#deploying change} that came with this order. The write that takes it out says how that ended.
      *
      * @param offset the app's, so that it can be started with no visitor
+     * @param mayMove whether the owner is to move the app if that version may not run on its box. A {@link Stop} then takes this order out
+     *     and leaves the change stored, to be ordered again in the next slot.
      */
-    record Deploy(AppRef app, long offset, String request) implements Order {}
+    record Deploy(
+            AppRef app,
+            long offset,
+            String request,
+            @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean mayMove) implements Order {}
+
+    /**
+     * Fetches what that version needs, for an app that is about to join the slot. It starts nothing. Only format 4 has it.
+     *
+     * @param from the app's owner
+     */
+    record Prepare(
+            AppRef app,
+            String request,
+            Owner from,
+            @Format4 Definition definition,
+            @Nullable AppVolume volume) implements Order {}
+
+    /** The answer to a {@link Prepare} that has failed. */
+    record Unprepared(String request, String why) {}
 
     /** An order that a version of the catalog calls for. The box refuses the app's requests that an older one routed. */
     sealed interface Fencing extends Order {

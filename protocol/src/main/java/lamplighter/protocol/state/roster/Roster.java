@@ -14,6 +14,8 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.cluster.Timings;
@@ -171,6 +173,14 @@ public record Roster(
     /** Whether an operator has drained the box, or its pool. */
     public boolean isDrained(Profile box) {
         return !drained.isEmpty() && (drained.contains(box.box()) || drained.contains(poolMark(box.pool())));
+    }
+
+    /** Whether a member that meets the constraint takes apps. */
+    public boolean hasBoxFor(Constraint constraint) {
+        return members.stream()
+                .anyMatch(box -> box.state() == BoxState.SERVING
+                        && !isDrained(box.profile())
+                        && box.profile().meets(constraint));
     }
 
     /** How a pool stands among the names that are {@link #drained}. No box has such a name. */

@@ -44,17 +44,14 @@ public final class Accusations {
     }
 
     /**
-     * Whether the box is to be emptied. One that runs apps is not, for images that it could not fetch: the registry may be away, and the
-     * other box have had a copy. Its own apps would then start nowhere.
+     * Whether the box is to be emptied. It is not for images that it could not fetch: the registry may be away, and the other box have had a
+     * copy. The apps whose images it has would then start nowhere.
      */
     public boolean condemn(String box, Starts its) {
-        List<AppRef> accusers = against(box, its);
-        return its.proven()
-                ? accusers.stream()
-                                .filter(app -> !its.unfetched().contains(app.id()))
-                                .count()
-                        >= ENOUGH_TO_EMPTY
-                : !accusers.isEmpty();
+        long accusers = against(box, its).stream()
+                .filter(app -> !its.unfetched().contains(app.id()))
+                .count();
+        return accusers >= (its.proven() ? ENOUGH_TO_EMPTY : 1);
     }
 
     /** Whether the box is the last choice for any slot, until an app has started on it. */

@@ -29,7 +29,6 @@ import lamplighter.protocol.state.roster.SlotClass;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves from live boxes. */
 class BalancerTest {
@@ -415,9 +414,6 @@ class BalancerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G456-registry-outage-empties-healthy-boxes.md",
-            withExceptions = AssertionError.class)
     void norIsOneThatHasJustRestarted() {
         var fleet = new ModelFleet(placed(4, 8));
         IntStream.range(0, 8).forEach(slot -> fleet.run(slot, 30, 5));

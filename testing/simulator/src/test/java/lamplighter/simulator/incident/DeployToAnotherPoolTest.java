@@ -16,8 +16,6 @@ import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.DefinitionCommand.Verb;
 import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A deploy moves its app to a box that needs 40 s to fetch the image. */
 class DeployToAnotherPoolTest extends Incident {
@@ -38,9 +36,6 @@ class DeployToAnotherPoolTest extends Incident {
 
     /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G478-deploy-to-another-pool-refuses-visitors.md",
-            withExceptions = MultipleFailuresError.class)
     void aVisitorIsServedDuringTheFetch() {
         beginToFetch();
 
@@ -50,9 +45,6 @@ class DeployToAnotherPoolTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G478-deploy-to-another-pool-refuses-visitors.md",
-            withExceptions = MultipleFailuresError.class)
     void itDoesNotMoveIfThatFetchFails() {
         serveTheFirstVersion();
         var run = Iterables.getOnlyElement(owner().agent().apps().awake());
