@@ -39,6 +39,8 @@ final class BoxContext {
     /** After a pause, a start that was queued can have its turn before anything has noticed the lapse. */
     volatile @Nullable LocalTick leaseEnd;
 
+    private final RelayCost relayCost;
+
     /** Of apps that are here, were, or may come. The one that was asked for last comes last. */
     private final SequencedMap<AppId, Footprint> footprints = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -47,6 +49,7 @@ final class BoxContext {
     BoxContext(AppHost host, AppTimeouts timeouts) {
         this.host = host;
         this.timeouts = timeouts;
+        relayCost = new RelayCost(host.starts().machine());
         replies = new HeldReplies(host.traffic());
         arrivals = new Arrivals(host.preparer());
         volumes = new BoxVolumes(this, host);
@@ -70,7 +73,7 @@ final class BoxContext {
     }
 
     Footprint footprintOf(AppRef app) {
-        Footprint footprint = footprints.computeIfAbsent(app.id(), _ -> new Footprint());
+        Footprint footprint = footprints.computeIfAbsent(app.id(), _ -> new Footprint(relayCost));
         if (footprints.size() > FOOTPRINTS_KEPT) {
             footprints.pollFirstEntry();
         }
@@ -85,7 +88,7 @@ final class BoxContext {
     }
 
     void restore(SavedApp.Size size) {
-        footprints.computeIfAbsent(size.app(), _ -> new Footprint()).restore(size);
+        footprints.computeIfAbsent(size.app(), _ -> new Footprint(relayCost)).restore(size);
     }
 
     Habits habitsOf(Definition definition) {

@@ -76,6 +76,6 @@ final class Demand {
     }
 
     Resources uses() {
-        return footprint.uses(app.nextVersion());
+        return footprint.uses(app.nextVersion(), clock.now());
     }
 }

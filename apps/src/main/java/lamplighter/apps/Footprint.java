@@ -31,6 +31,8 @@ final class Footprint {
     /** The requests of one page count once. */
     final UsualRate visits = new UsualRate();
 
+    private final RelayCost relay;
+
     private Resources remembered = Resources.NONE;
 
     /** The last version to have become ready under this agent. */
@@ -47,7 +49,12 @@ final class Footprint {
     private LocalTick readyAt = LocalTick.LONG_AGO;
     private @Nullable Double cores;
 
+    Footprint(RelayCost relay) {
+        this.relay = relay;
+    }
+
     void asked(LocalTick now) {
+        relay.asked(now);
         perMinute.add(1, now);
         usual.add(1, now);
         if (visitedAt.plus(ONE_VISIT).isBefore(now)) {
@@ -172,10 +179,12 @@ final class Footprint {
         return Math.min(bytes, definition.memoryBytes().orElse(Long.MAX_VALUE));
     }
 
-    Resources uses(Definition definition) {
+    Resources uses(Definition definition, LocalTick now) {
         return Resources.of(
                 heldBytes() > 0 ? heldBytes() : neededBytes(definition),
-                cores != null ? cores : unmeasured(definition).milliCores() / 1000.0);
+                cores != null
+                        ? cores + relay.coresFor(perMinute.at(now), now)
+                        : unmeasured(definition).milliCores() / 1000.0);
     }
 
     private Resources unmeasured(Definition definition) {

@@ -22,6 +22,11 @@ public interface Machine {
         return 0;
     }
 
+    /** What the agent itself has used so far. Zero if that is not known. */
+    default Duration agentCpu() {
+        return Duration.ZERO;
+    }
+
     /** All that the box may use. */
     default long memoryBytes() {
         return Long.MAX_VALUE;

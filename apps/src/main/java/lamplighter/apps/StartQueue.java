@@ -61,6 +61,10 @@ public final class StartQueue {
         room = new Room(machine, traffic);
     }
 
+    Machine machine() {
+        return machine;
+    }
+
     Cores cores() {
         return cores;
     }

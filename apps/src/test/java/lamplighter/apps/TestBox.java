@@ -57,6 +57,7 @@ final class TestBox implements Machine, Tenure, Gate {
 
     long mebibytes = 1 << 20;
     long usualLimitBytes;
+    double agentCores;
     long diskBytes = Long.MAX_VALUE;
     boolean measures = true;
     boolean open = true;
@@ -67,6 +68,7 @@ final class TestBox implements Machine, Tenure, Gate {
     private final Scheduler clock = world.machine("box");
     private final Map<String, TestApp> byName = new HashMap<>();
     private double idle = 1;
+    private Duration agentCpu = Duration.ZERO;
 
     TestBox() {
         AppEvents events = new AppEvents() {};
@@ -177,6 +179,7 @@ final class TestBox implements Machine, Tenure, Gate {
             run.waited += Spans.seconds(STEP) * (1 - 1.0 / computing.size());
         }
         idle += ((computing.isEmpty() ? 1 : 0) - idle) / 5;
+        agentCpu = agentCpu.plus(Spans.times(STEP, agentCores));
         mostUsed = Math.max(mostUsed, mebibytes - (freeMemoryBytes() >> 20));
         clock.after(STEP, this::step);
     }
@@ -204,6 +207,11 @@ final class TestBox implements Machine, Tenure, Gate {
     @Override
     public long usualLimitBytes() {
         return usualLimitBytes;
+    }
+
+    @Override
+    public Duration agentCpu() {
+        return agentCpu;
     }
 
     @Override

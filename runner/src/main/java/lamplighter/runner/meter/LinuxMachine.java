@@ -11,6 +11,7 @@ import lamplighter.apps.Machine;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.runner.cgroups.MachineLimits;
+import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.run.Members;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class LinuxMachine implements Machine, AutoCloseable {
     private final Set<Integer> starting = ConcurrentHashMap.newKeySet();
     private long runsNanos;
     private volatile double idleCores;
+    private volatile Duration agentCpu = Duration.ZERO;
     private volatile long freeMemoryBytes;
     private volatile long freeDiskBytes = Long.MAX_VALUE;
     private volatile long usualLimitBytes;
@@ -83,6 +85,11 @@ public final class LinuxMachine implements Machine, AutoCloseable {
     @Override
     public double idleCores() {
         return idleCores;
+    }
+
+    @Override
+    public Duration agentCpu() {
+        return agentCpu;
     }
 
     @Override
@@ -154,6 +161,10 @@ public final class LinuxMachine implements Machine, AutoCloseable {
         }
         idleCores = cores.idle(spanNanos, runsNanos);
         freeMemoryBytes = Math.max(0, Math.min(limits.freeForApps(), memoryBytes - held));
+        if (round % ROUNDS == 0) {
+            agentCpu = Duration.ofNanos(
+                    ProcessStat.cpuNanos((int) ProcessHandle.current().pid()));
+        }
         if (disk != null && round % ROUNDS == 0 && disk.toFile().exists()) {
             freeDiskBytes = disk.toFile().getUsableSpace();
         }
