@@ -50,6 +50,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     private long recorded;
 
     private boolean owesMark;
+    private boolean awaitsVerdict;
     private boolean isInUse;
     private boolean isReleased;
     private int steps;
@@ -170,6 +171,22 @@ final class HeldVolume implements LoadedVolume.Holder {
         }
     }
 
+    /**
+     * A deploy that brings a folder has succeeded. The app gets no visitor until the bucket has that, since an heir would run the old
+     * version, and not find what this one had confirmed there.
+     */
+    void awaitVerdict(Runnable stored) {
+        awaitsVerdict = true;
+        tenure.awaitVerdict(() -> traffic.execute(() -> {
+            awaitsVerdict = false;
+            stored.run();
+        }));
+    }
+
+    boolean awaitsVerdict() {
+        return awaitsVerdict;
+    }
+
     /** About once a second, while it has a run. */
     void tend() {
         if (isInUse && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
@@ -229,11 +246,23 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     @Override
     public void awaitTurn(LocalTick lastSaved, Runnable turn) {
-        if (isRetired()) { // It asks only for the replies that it still carries.
+        // A retired agent asks only for the replies that it still carries. Another bucket has a budget of its own.
+        if (isRetired() || !sharesTheBucket()) {
             turn.run();
         } else {
             tenure.awaitTurnToSave(lastSaved, () -> traffic.execute(turn));
         }
+    }
+
+    @Override
+    public void wasThrottled(LocalTick askedAt) {
+        if (!isRetired() && sharesTheBucket()) {
+            tenure.saveWasThrottled(askedAt);
+        }
+    }
+
+    private boolean sharesTheBucket() {
+        return loaded != null && loaded.volume().bucket() == null;
     }
 
     @Override

@@ -50,6 +50,9 @@ public interface Keeper {
 
         void saved(long mark);
 
+        /** The bucket has refused one of its puts for want of capacity. The keeper sends that again by itself. */
+        void throttled();
+
         /** @param memoryBytes what its tree of files takes in the keeper */
         void measured(long memoryBytes);
 

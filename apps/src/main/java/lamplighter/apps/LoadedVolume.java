@@ -45,6 +45,8 @@ public final class LoadedVolume {
         /** Calls back once a save may be sent. Of those that wait, the one that was saved longest ago goes first. */
         void awaitTurn(LocalTick lastSaved, Runnable turn);
 
+        void wasThrottled(LocalTick askedAt);
+
         /** It has ended, or more of it is saved. Those who waited for that have been told. */
         void changed();
 
@@ -313,6 +315,13 @@ public final class LoadedVolume {
             volume = volume.savedUpTo(mark);
             unsavedSince = isSaved(wanted) ? null : traffic.now();
             review();
+        }
+
+        @Override
+        public void throttled() {
+            if (holder != null) {
+                holder.wasThrottled(askedAt);
+            }
         }
 
         @Override

@@ -148,8 +148,13 @@ final class Outcomes {
         tenure.served(run.definition());
         versions.served(run.definition()).ifPresent(setback -> tenure.failed(setback.failed(), setback.cause()));
         if (run.isOnTrial()) {
+            boolean bringsFolders =
+                    !versions.settled().folders().containsAll(run.definition().folders());
             app.redefine(new NextRun(run.definition(), null));
             endTrial(Optional.empty());
+            if (bringsFolders) {
+                app.volume.awaitVerdict(app::serveWaiting);
+            }
         }
     }
 

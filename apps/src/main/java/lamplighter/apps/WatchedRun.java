@@ -111,7 +111,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         } else if (state == State.READY && !run().stillListens()) {
             awaitReady().poll();
         }
-        return state == State.READY;
+        return state == State.READY && !app.volume.awaitsVerdict();
     }
 
     void serve(AppRequest request) {
@@ -234,7 +234,12 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     /** Fails its requests first, or a reply that ends with its connection would look whole. */
     void kill(String why) {
-        forwarded.stream().filter(AppRequest::hasReachedApp).toList().forEach(request -> request.fail(why));
+        LoadedVolume volume = tenure.volume();
+        boolean hasLostVolume = volume != null && volume.end() != null;
+        forwarded.stream()
+                .filter(AppRequest::hasReachedApp)
+                .toList()
+                .forEach(hasLostVolume ? request -> request.failUnsaved(why) : request -> request.fail(why));
         end();
         run().kill();
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -33,10 +34,13 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
+import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.beat.AppLoad;
+import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.cluster.Profile;
@@ -69,11 +73,22 @@ final class TestBox implements Machine, Tenure, Gate {
     private final Map<String, TestApp> byName = new HashMap<>();
     private double idle = 1;
     private Duration agentCpu = Duration.ZERO;
+    private @Nullable TestKeeper keeper;
 
     TestBox() {
         AppEvents events = new AppEvents() {};
         var host = new AppHost(
-                Run::new,
+                new AppRun.Starter() {
+                    @Override
+                    public AppRun start(RunTenure tenure, AppRun.Listener listener) {
+                        return new Run(tenure, listener);
+                    }
+
+                    @Override
+                    public @Nullable Keeper keeper() {
+                        return keeper;
+                    }
+                },
                 new StartQueue(this, clock),
                 new Preparer(fetching(""), new Images(), Duration.ZERO, clock, events),
                 AppTimeouts.DEFAULT.start(),
@@ -134,15 +149,36 @@ final class TestBox implements Machine, Tenure, Gate {
 
     /** Of an app that was in use on a box that is silent. */
     static Notice notice(AppRef app, Definition definition, int perMinute) {
+        return notice(app, new AppTenure.State.Known(null, definition), perMinute);
+    }
+
+    static Notice notice(AppRef app, AppTenure.State.Known state, int perMinute) {
         return new Notice(
                 app,
                 new Owner("box-2", "silent", 2, 1),
                 false,
-                new AppLoad(app.name(), app.id(), 0, perMinute, 0, 0, null, null),
-                new AppTenure.State.Known(null, definition),
+                new AppLoad(
+                        app.name(),
+                        app.id(),
+                        0,
+                        perMinute,
+                        0,
+                        0,
+                        Resources.NONE,
+                        0,
+                        false,
+                        new Routed(1, 0, 0),
+                        null,
+                        null),
+                state,
                 Binding.blank(0, "", new StoreTime(0)),
                 1,
                 false);
+    }
+
+    TestKeeper keepVolumes() {
+        keeper = new TestKeeper(clock);
+        return keeper;
     }
 
     TestApp app(String name) {
@@ -283,7 +319,11 @@ final class TestBox implements Machine, Tenure, Gate {
 
         Definition definition = Definition.NONE;
         JobResult job;
-        Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition, fallback));
+        AppVolume volume;
+        boolean storesVolume = true;
+        boolean storesVerdicts = true;
+        final List<byte[]> commits = new ArrayList<>();
+        Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition, fallback, volume));
         double startCpu;
         double startSleep;
         Duration stopTime = ofMillis(50);
@@ -364,7 +404,34 @@ final class TestBox implements Machine, Tenure, Gate {
 
         @Override
         public void commit(byte[] state, Consumer<Commit> outcome) {
+            commits.add(state);
             outcome.accept(Commit.SAVED);
+        }
+
+        @Override
+        public void makeVolume(Consumer<@Nullable AppVolume> stored) {
+            volumeSaved(new AppVolume(name + "-1", null, 0), stored);
+        }
+
+        @Override
+        public void volumeSaved(AppVolume saved, Consumer<@Nullable AppVolume> stored) {
+            once(() -> storesVolume, () -> {
+                volume = saved;
+                stored.accept(saved);
+            });
+        }
+
+        @Override
+        public void awaitVerdict(Runnable stored) {
+            once(() -> storesVerdicts, stored);
+        }
+
+        private void once(BooleanSupplier condition, Runnable then) {
+            if (condition.getAsBoolean()) {
+                then.run();
+            } else {
+                clock.after(STEP, () -> once(condition, then));
+            }
         }
 
         @Override
@@ -444,6 +511,7 @@ final class TestBox implements Machine, Tenure, Gate {
             app = app(tenure.app().name());
             assertThat(awake()).as("a second copy").doesNotContain(app.name);
             runs.add(this);
+            files().ifPresent(TestKeeper.Kept::mount);
             if (tenure.definition().image().equals(Optional.of("broken"))) {
                 clock.after(ofSeconds(1), () -> exit(Exit.OTHER));
             } else if (hangs(tenure.definition())) {
@@ -453,9 +521,14 @@ final class TestBox implements Machine, Tenure, Gate {
             }
         }
 
+        private Optional<TestKeeper.Kept> files() {
+            return Optional.ofNullable(tenure.volume()).map(volume -> keeper.loaded.get(volume.handle()));
+        }
+
         void exit(Exit how) {
             if (!gone) {
                 gone = true;
+                files().ifPresent(TestKeeper.Kept::unmount);
                 listener.gone(how, "it exited");
             }
         }
@@ -536,6 +609,7 @@ final class TestBox implements Machine, Tenure, Gate {
         void answer(int answered, long ofRun) {
             status = answered;
             version = ofRun;
+            replyCame();
             if (app.replies == ReplyKind.PLAIN) {
                 noteFinished();
             }
@@ -594,6 +668,16 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         protected void fail(String why) {
             end("failed");
+        }
+
+        @Override
+        protected void failUnsaved(String why) {
+            end("unsaved");
+        }
+
+        @Override
+        protected boolean isRead() {
+            return !path.equals("/write");
         }
 
         @Override

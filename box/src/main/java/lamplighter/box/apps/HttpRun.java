@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import lamplighter.apps.AppRequest;
 import lamplighter.apps.AppRun;
 import lamplighter.apps.Keeper;
+import lamplighter.apps.LoadedVolume;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.lease.Lease;
@@ -261,7 +262,11 @@ public final class HttpRun implements AppRun, RunListener {
 
     @Override
     public RunUsage usage() {
-        return launcher.usage(id);
+        RunUsage own = launcher.usage(id);
+        LoadedVolume volume = tenure.volume();
+        return volume == null || own.equals(RunUsage.UNKNOWN)
+                ? own
+                : new RunUsage(own.cpu(), own.waitedForCore(), own.memoryBytes() + volume.memoryBytes());
     }
 
     @Override

@@ -168,6 +168,14 @@ public interface AppTenure {
         turn.run();
     }
 
+    /** The bucket has throttled a save that had its turn at that time. Commits and saves then get fewer turns. */
+    default void saveWasThrottled(LocalTick sent) {}
+
+    /** Calls back, on any thread, once the bucket has the verdict that was just given on its deploy, or the app has left. */
+    default void awaitVerdict(Runnable stored) {
+        stored.run();
+    }
+
     /** As of the latest read of its state. Null until a time of its schedule has come. */
     default @Nullable JobResult lastJob() {
         return null;

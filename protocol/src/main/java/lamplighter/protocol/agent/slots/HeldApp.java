@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
@@ -284,6 +285,17 @@ final class HeldApp implements AppTenure {
                     job.end();
                     turn.run();
                 }));
+    }
+
+    @Override
+    public void saveWasThrottled(LocalTick sent) {
+        Context context = ownership.context();
+        context.scheduler().execute(() -> context.bucketHealth().saveThrottled(sent, context.now()));
+    }
+
+    @Override
+    public void awaitVerdict(Runnable stored) {
+        ownership.context().scheduler().execute(() -> holding.definitions().awaitVerdict(this, stored));
     }
 
     @Override

@@ -216,6 +216,18 @@ final class HeldDefinitions {
         return unwritten.stream().anyMatch(one -> order.equals(one.ends));
     }
 
+    /** As {@link AppTenure#awaitVerdict}. */
+    void awaitVerdict(HeldApp app, Runnable stored) {
+        boolean isUnwritten = unwritten.stream()
+                .anyMatch(one ->
+                        one.ends != null && one.ends.app().id().equals(app.app().id()) && holds(one));
+        if (isUnwritten && isHeld(app)) {
+            ownership.context().after(PIN_POLL, () -> awaitVerdict(app, stored));
+        } else {
+            stored.run();
+        }
+    }
+
     void served(AppRef app, Definition run) {
         note(new DefinitionEdit.Served(app, run));
     }

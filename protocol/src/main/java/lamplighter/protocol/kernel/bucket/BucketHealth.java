@@ -268,6 +268,11 @@ public final class BucketHealth {
         return now.isBefore(throttledAt.plus(LATELY));
     }
 
+    /** Of a volume, in the keeper. That only cuts what this node borrows. */
+    public void saveThrottled(LocalTick sent, LocalTick now) {
+        var _ = borrowing.yieldTo(sent, now);
+    }
+
     public void bindingThrottled(LocalTick now) {
         bindingThrottledAt = now;
     }

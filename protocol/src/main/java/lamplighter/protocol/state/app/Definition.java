@@ -107,11 +107,11 @@ public record Definition(
                 && imageFolders.equals(other.imageFolders);
     }
 
-    /** This version's run, where and when the other says. Those keys hold for a run of any version. */
+    /** This version's run, where and when the other says, and with its volume. Those hold for a run of any version. */
     Definition placedAs(Definition other) {
-        var placed = new TreeMap<>(runKeys());
-        placed.putAll(Maps.filterKeys(other.keys, DefinitionKeys::holdsAtOnce));
-        return new Definition(version, placed, digest, imageFolders);
+        var placed = new TreeMap<>(Maps.filterKeys(runKeys(), key -> !VolumeKeys.has(key)));
+        placed.putAll(Maps.filterKeys(other.keys, key -> DefinitionKeys.holdsAtOnce(key) || VolumeKeys.has(key)));
+        return new Definition(version, placed, digest, other.imageFolders);
     }
 
     private Map<String, String> runKeys() {

@@ -1,0 +1,148 @@
+package lamplighter.apps;
+
+import static java.time.Duration.ofMillis;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.app.AppVolume;
+
+/** A keeper whose bucket holds only each volume's mark. Each request takes 50 ms, and longer while the bucket is away. */
+final class TestKeeper implements Keeper {
+    private static final Duration REQUEST = ofMillis(50);
+
+    final List<Kept> loaded = new ArrayList<>();
+    final List<String> requests = new ArrayList<>();
+    final Map<String, Long> marks = new HashMap<>();
+    boolean isAway;
+    long memoryBytes;
+
+    private final Scheduler clock;
+
+    TestKeeper(Scheduler clock) {
+        this.clock = clock;
+    }
+
+    @Override
+    public Volume load(AppVolume stored, Listener listener) {
+        var kept = new Kept(stored.id(), listener);
+        loaded.add(kept);
+        kept.request("read", listener::loaded);
+        return kept;
+    }
+
+    @Override
+    public Volume inherit(int handle, Listener listener) {
+        loaded.get(handle).listener = listener;
+        return loaded.get(handle);
+    }
+
+    long stillOpen() {
+        return loaded.stream().filter(kept -> !kept.hasEnded).count();
+    }
+
+    final class Kept implements Volume {
+        private final String id;
+        private Listener listener;
+        private long written;
+        private long saved = -1;
+        private boolean hasEnded;
+
+        private Kept(String id, Listener listener) {
+            this.id = id;
+            this.listener = listener;
+        }
+
+        private void request(String what, Runnable answered) {
+            requests.add(what);
+            await(answered);
+        }
+
+        private void await(Runnable answered) {
+            clock.after(REQUEST, () -> {
+                if (!hasEnded && isAway) {
+                    await(answered);
+                } else if (!hasEnded) {
+                    answered.run();
+                }
+            });
+        }
+
+        void write() {
+            written += hasEnded ? 0 : 1;
+        }
+
+        void mount() {
+            clock.execute(() -> listener.mounted());
+        }
+
+        void unmount() {
+            clock.execute(() -> listener.unmounted(written));
+            save(written);
+        }
+
+        void end(Cause cause) {
+            if (!hasEnded) {
+                hasEnded = true;
+                written = cause == Cause.CLOSED && saved == written ? written : Long.MAX_VALUE;
+                clock.execute(() -> listener.ended(cause, "object 7 is missing"));
+            }
+        }
+
+        @Override
+        public int handle() {
+            return loaded.indexOf(this);
+        }
+
+        @Override
+        public void open(long generation, long floor) {
+            request("open", () -> {
+                if (marks.getOrDefault(id, 0L) < floor) {
+                    end(Cause.STATE_LOST);
+                } else {
+                    saved = 0;
+                    listener.opened(marks.merge(id, 1L, Long::sum));
+                }
+            });
+        }
+
+        @Override
+        public void save(long changes) {
+            long cut = written;
+            if (changes > saved) {
+                request("save", () -> {
+                    saved = Math.max(saved, cut);
+                    listener.saved(marks.merge(id, 1L, Long::sum));
+                });
+            }
+        }
+
+        @Override
+        public void measure() {
+            clock.execute(() -> listener.measured(memoryBytes));
+        }
+
+        @Override
+        public void close() {
+            end(Cause.CLOSED);
+        }
+
+        @Override
+        public void abandon() {
+            end(Cause.CLOSED);
+        }
+
+        @Override
+        public long written() {
+            return written;
+        }
+
+        @Override
+        public long saved() {
+            return saved;
+        }
+    }
+}
