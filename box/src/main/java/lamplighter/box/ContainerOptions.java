@@ -28,8 +28,19 @@ final class ContainerOptions {
     private static final Limits USUAL = new Limits(512 << 20, 1, 512);
 
     private static final String INIT = "catatonit";
-    private static final List<String> TOOLS =
-            List.of(INIT, "skopeo", "umoci", "nft", "iptables", "unshare", "nsenter", "setpriv");
+    private static final List<String> TOOLS = List.of(
+            INIT,
+            "curl",
+            "bwrap",
+            "zstd",
+            "openssl",
+            "skopeo",
+            "umoci",
+            "nft",
+            "iptables",
+            "unshare",
+            "nsenter",
+            "setpriv");
 
     @Option(
             names = "--app-runtime",
@@ -114,8 +125,9 @@ final class ContainerOptions {
         List<String> missing =
                 TOOLS.stream().filter(tool -> Program.find(tool).isEmpty()).toList();
         if (!missing.isEmpty()) {
-            throw new IllegalArgumentException("--app-runtime needs " + String.join(", ", missing)
-                    + " on the PATH. On Debian: apt install runc catatonit skopeo umoci nftables iptables");
+            throw new IllegalArgumentException(
+                    "--app-runtime needs " + String.join(", ", missing)
+                            + " on the PATH. On Debian: apt install runc catatonit curl bubblewrap zstd openssl skopeo umoci nftables iptables");
         }
         return new ContainerSettings(
                 forEveryUser(AppOptions.program("--app-runtime", Objects.requireNonNull(runtime))),

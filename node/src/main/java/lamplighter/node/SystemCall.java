@@ -17,6 +17,7 @@ import java.util.Locale;
 public enum SystemCall {
     ACCEPT4(288, 242),
     BIND(49, 200),
+    CHDIR(80, 49),
     CLOSE(3, 57),
     CONNECT(42, 203),
     DUP3(292, 24),
@@ -24,7 +25,9 @@ public enum SystemCall {
     GETSOCKOPT(55, 209),
     GETTID(186, 178),
     LISTEN(50, 201),
+    LSETXATTR(189, 6),
     MEMFD_CREATE(319, 279),
+    MKNODAT(259, 33),
     MOUNT(165, 40),
     MOUNT_SETATTR(442, 442),
     MOVE_MOUNT(429, 429),
@@ -41,6 +44,9 @@ public enum SystemCall {
     SETNS(308, 268),
     SHUTDOWN(48, 210),
     SOCKET(41, 198),
+    STATFS(137, 43),
+    UMOUNT2(166, 39),
+    UNLINKAT(263, 35),
     UNSHARE(272, 97),
     WAIT4(61, 260),
     WRITE(1, 64);
@@ -72,6 +78,7 @@ public enum SystemCall {
         private static final long serialVersionUID = 1;
         private static final int ENOENT = 2;
         private static final int ENOMEM = 12;
+        private static final int EEXIST = 17;
         private static final int ENFILE = 23;
         private static final int EMFILE = 24;
 
@@ -84,6 +91,10 @@ public enum SystemCall {
 
         public boolean isAbsent() {
             return errno == ENOENT;
+        }
+
+        public boolean isAlreadyThere() {
+            return errno == EEXIST;
         }
 
         /** Whether the caller lacked memory or descriptors, which says nothing of what it asked for. */

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where images come from, how long they stay, and what is said when one cannot be had. */
 class ContainerImagesIT {
@@ -342,7 +341,7 @@ class ContainerImagesIT {
     private static boolean isFetching(Daemon box) {
         return box.process()
                 .descendants()
-                .anyMatch(child -> child.info().command().orElse("").endsWith("/skopeo"));
+                .anyMatch(child -> child.info().command().orElse("").endsWith("/curl"));
     }
 
     @Test
@@ -484,15 +483,10 @@ class ContainerImagesIT {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/G98-mixed-layer-types-are-refused.md", withExceptions = Gap.class)
     void aRegistrysDockerManifestMayHaveAnOciLayer() throws Exception {
-        if (hasFailed(replyWithLayersOf("application/vnd.oci.image.layer.v1.tar+gzip"))) {
-            throw new Gap();
-        }
-    }
-
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
+        assertThat(replyWithLayersOf("application/vnd.oci.image.layer.v1.tar+gzip")
+                        .body())
+                .contains("A shell.");
     }
 
     private HttpResponse<String> replyWithLayersOf(String label) throws Exception {

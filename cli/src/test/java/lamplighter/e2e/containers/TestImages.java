@@ -18,7 +18,19 @@ public final class TestImages {
 
     public static void assumeContainersCanRun() {
         assumeTrue(System.getProperty("user.name").equals("root"), "only root can run containers");
-        List.of("runc", "catatonit", "skopeo", "umoci", "iptables", "nft", "ip", "busybox")
+        List.of(
+                        "runc",
+                        "catatonit",
+                        "curl",
+                        "bwrap",
+                        "zstd",
+                        "openssl",
+                        "skopeo",
+                        "umoci",
+                        "iptables",
+                        "nft",
+                        "ip",
+                        "busybox")
                 .forEach(Tools::find);
         TestNetwork.require();
     }

@@ -9,6 +9,7 @@ import static lamplighter.node.SystemCall.MOVE_MOUNT;
 import static lamplighter.node.SystemCall.OPEN_TREE;
 import static lamplighter.node.SystemCall.O_CLOEXEC;
 import static lamplighter.node.SystemCall.SETNS;
+import static lamplighter.node.SystemCall.UMOUNT2;
 import static lamplighter.node.SystemCall.UNSHARE;
 
 import java.io.IOException;
@@ -19,11 +20,12 @@ import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import lamplighter.node.SystemCall;
+import lamplighter.runner.image.Layers;
 import lamplighter.runner.network.Router;
 import lamplighter.runner.tools.IdRange;
 
 /**
- * What the runtime reads: its configuration, and a root that is the shared image under a writable layer. All of it is in
+ * What the runtime reads: its configuration, and a root that is the image's shared layers under a writable layer. All of it is in
  * memory, and mounted in the sandbox alone. So a full disk stops no wake, an app cannot fill the disk, and no crash leaves
  * a file or a mount behind.
  *
@@ -42,6 +44,7 @@ final class Bundle {
     private static final int OPEN_TREE_CLONE = 1;
     private static final int MOVE_MOUNT_F_EMPTY_PATH = 4;
     private static final int MS_BIND = 0x1000;
+    private static final int MNT_DETACH = 2;
     private static final int READ_ONLY = 1;
     private static final int NO_DEVICES = 4;
     private static final int NO_SETUID_OR_DEVICES = 2 | NO_DEVICES;
@@ -73,8 +76,8 @@ final class Bundle {
     }
 
     /** Only before the runtime starts: after that, a path in here could lead anywhere. */
-    void complete(Path image, long layerBytes, byte[] config) throws IOException {
-        try (var tree = OPEN_TREE.descriptor(AT_FDCWD, image, OPEN_TREE_CLONE | O_CLOEXEC)) {
+    void complete(Layers image, long layerBytes, byte[] config) throws IOException {
+        try (var tree = OPEN_TREE.descriptor(AT_FDCWD, image.folder(), OPEN_TREE_CLONE | O_CLOEXEC)) {
             inside(users -> {
                 Path lower = folder("image");
                 try (var arena = Arena.ofConfined()) {
@@ -83,15 +86,17 @@ final class Bundle {
                     MOUNT_SETATTR.call(tree.number(), "", AT_EMPTY_PATH, mapped, mapped.byteSize());
                 } catch (IOException e) {
                     throw new IOException(
-                            "the file system of " + image + " cannot map user ids, as ext4, XFS and Btrfs can", e);
+                            "the file system of " + image.folder() + " cannot map user ids, as ext4, XFS and Btrfs can",
+                            e);
                 }
                 MOVE_MOUNT.call(tree.number(), "", AT_FDCWD, lower, MOVE_MOUNT_F_EMPTY_PATH);
                 // Empty files take memory too.
                 String size = "size=" + layerBytes + ",nr_inodes=" + layerBytes / 4096;
                 MOUNT.call("layer", folder("layer"), "tmpfs", NO_SETUID_OR_DEVICES, size);
-                String layers =
-                        "lowerdir=" + lower + ",upperdir=" + folder("layer/files") + ",workdir=" + folder("layer/work");
-                MOUNT.call("overlay", folder("rootfs"), "overlay", NO_DEVICES, layers);
+                String upper = ",upperdir=" + folder("layer/files") + ",workdir=" + folder("layer/work");
+                image.at(lower).mount(folder("rootfs"), folder("links"), NO_DEVICES, upper);
+                // The overlay keeps its own layers. The rest are other apps' images.
+                UMOUNT2.call(lower, MNT_DETACH);
                 file("config.json", config);
             });
         }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
-import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.image.FetchQueue;
 import lamplighter.runner.image.Image;
@@ -48,7 +47,7 @@ final class Containers implements RunKind {
         images = new Images(
                 Path.of(settings.imageFolder()),
                 settings.allowedFolders().stream().map(Path::of).toList(),
-                new Tool(enclosures.inBackground(Urgency.WANTED)),
+                urgency -> new Tool(enclosures.inBackground(urgency)),
                 thread,
                 fetchers);
         var _ = workers("disk", 1).scheduleWithFixedDelay(this::tendImages, 0, DISK_LOOK_SECONDS, SECONDS);
@@ -82,8 +81,8 @@ final class Containers implements RunKind {
     public void lookUpTag(LiveRun live) {
         images.lookUp(
                 specOf(live).image(),
-                digest -> {
-                    live.imageIs(digest, List.of());
+                found -> {
+                    live.imageIs(found.digest(), found.volumes());
                     live.ended(Ending.exited(0));
                 },
                 missing -> live.ended(Ending.unavailable(missing.why())));
@@ -141,7 +140,7 @@ final class Containers implements RunKind {
                 : new Images.Name(
                         reference, false, reference.equals(settings.defaults().image()) ? "" : app, null);
         diskWatch.add(live);
-        images.hold(name, mayFetch, () -> live.heldBack(true), outcome -> {
+        images.hold(name, live.run().urgency(), mayFetch, () -> live.heldBack(true), outcome -> {
             diskWatch.remove(live);
             switch (outcome) {
                 case Images.Missing(String why)
@@ -151,7 +150,7 @@ final class Containers implements RunKind {
                 case Images.Held held -> {
                     live.whenGone(held.release());
                     if (own.image() != null && held.digest() != null) {
-                        live.imageIs(held.digest(), List.of());
+                        live.imageIs(held.digest(), held.image().volumes());
                     }
                     then.accept(held.image());
                 }
@@ -165,7 +164,7 @@ final class Containers implements RunKind {
         List<String> folders =
                 live.volume().map(volume -> volume.wanted().folders()).orElse(List.of());
         DiskWork.Work<String> load = () -> {
-            sandbox.load(run.app(), image.root(), spec.limits(), config.of(run, spec, image, folders));
+            sandbox.load(run.app(), image.files(), spec.limits(), config.of(run, spec, image, folders));
             return "127.0.0.1:" + RuntimeConfig.portOf(run, image) + "@" + sandbox.network();
         };
         live.afterDisk(

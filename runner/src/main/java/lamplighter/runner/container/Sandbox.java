@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.runner.image.Image;
+import lamplighter.runner.image.Layers;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.Signal;
 import lamplighter.runner.linux.SocketCallFilter;
@@ -112,7 +113,7 @@ final class Sandbox {
     }
 
     /** Blocks, since it mounts the image. */
-    void load(String name, Path image, Limits limits, byte[] config) throws IOException {
+    void load(String name, Layers image, Limits limits, byte[] config) throws IOException {
         app.set(name);
         enclosure.limit(limits);
         // Files count as memory. With half, a full layer fails a write and does not kill the app.

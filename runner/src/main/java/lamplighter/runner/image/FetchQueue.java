@@ -5,11 +5,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.state.app.DefinitionKeys;
 
 /**
  * Shares the threads that fetch, so that registries which hang delay no other's images. Each may always have one, and more only
- * up to a share of those that are free. For one thread.
+ * up to a share of those that are free. Each urgency counts as a source of its own, so that no fetch waits for a less urgent one. For one thread.
  */
 public final class FetchQueue {
     /** More wait their turn. */
@@ -26,10 +27,12 @@ public final class FetchQueue {
     private final Executor thread;
     private final Executor fetchers;
 
-    private final Map<String, Source> sources = new HashMap<>();
+    private final Map<Lane, Queued> lanes = new HashMap<>();
     private int running;
 
-    private static final class Source {
+    private record Lane(String source, Urgency urgency) {}
+
+    private static final class Queued {
         final Queue<Runnable> waiting = new ArrayDeque<>();
         int running;
     }
@@ -40,34 +43,39 @@ public final class FetchQueue {
     }
 
     /** False if too many wait already. */
-    boolean add(ImageRef ref, Runnable fetch) {
+    boolean add(ImageRef ref, Urgency urgency, Runnable fetch) {
         String name = ref instanceof ImageRef.Registry registry ? DefinitionKeys.sourceOf(registry.name()) : "";
-        Source source = sources.computeIfAbsent(name, _ -> new Source());
-        if (source.waiting.size() >= MOST_WAITING) {
+        var lane = new Lane(name, urgency);
+        Queued queued = lanes.computeIfAbsent(lane, _ -> new Queued());
+        if (queued.waiting.size() >= MOST_WAITING) {
             return false;
         }
-        source.waiting.add(fetch);
-        proceed(name, source);
+        queued.waiting.add(fetch);
+        proceed(lane, queued);
         return true;
     }
 
-    private void proceed(String name, Source source) {
-        if (source.waiting.isEmpty() && source.running == 0) {
-            sources.remove(name);
+    private boolean mayTakeAnother(Lane lane, Queued queued) {
+        return queued.running == 0
+                || (lane.urgency() != Urgency.STANDING && queued.running * FREE_FOR_EACH_TAKEN < SHARED - running);
+    }
+
+    private void proceed(Lane lane, Queued queued) {
+        if (queued.waiting.isEmpty() && queued.running == 0) {
+            lanes.remove(lane);
         }
-        while (!source.waiting.isEmpty()
-                && (source.running == 0 || source.running * FREE_FOR_EACH_TAKEN < SHARED - running)) {
-            Runnable fetch = source.waiting.remove();
-            source.running++;
+        while (!queued.waiting.isEmpty() && mayTakeAnother(lane, queued)) {
+            Runnable fetch = queued.waiting.remove();
+            queued.running++;
             running++;
             fetchers.execute(() -> {
                 try {
                     fetch.run();
                 } finally {
                     thread.execute(() -> {
-                        source.running--;
+                        queued.running--;
                         running--;
-                        proceed(name, source);
+                        proceed(lane, queued);
                     });
                 }
             });

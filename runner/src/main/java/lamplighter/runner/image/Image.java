@@ -17,15 +17,17 @@ import lamplighter.runner.tools.IdRange;
  * @param environment as {@code NAME=VALUE}. Of two with one name, the later counts.
  * @param port the one for visitors, if its {@link ExposedPorts} tell
  * @param stopSignal SIGTERM, unless it names another signal
+ * @param volumes the folders that it declares as such, in its author's words
  */
 public record Image(
-        Path root,
+        Layers files,
         List<String> command,
         List<String> environment,
         String folder,
         User user,
         OptionalInt port,
-        StopSignal stopSignal) {
+        StopSignal stopSignal,
+        List<String> volumes) {
     /** Stands for the ids that a container lacks, as owners of files and as further groups. */
     static final long NOBODY = 65_534;
 
@@ -41,12 +43,13 @@ public record Image(
         if (!Files.isDirectory(root)) {
             throw new IOException("there is no such folder");
         }
-        return new Image(
-                root, List.of(), List.of(), "/", new User(0, 0, List.of()), OptionalInt.empty(), StopSignal.TERM);
+        var files = new Layers(root, List.of(Path.of(".")));
+        var user = new User(0, 0, List.of());
+        return new Image(files, List.of(), List.of(), "/", user, OptionalInt.empty(), StopSignal.TERM, List.of());
     }
 
     /** Reads what umoci made of the image's configuration, with the user's name looked up. */
-    static Image ofBundle(Path bundle) throws IOException {
+    static Image ofBundle(Path bundle, Layers files) throws IOException {
         Path file = bundle.resolve("config.json");
         Path home = bundle.resolve(HOME_FILE);
         if (Files.size(file) + home.toFile().length() > MOST_CONFIG_BYTES) {
@@ -59,7 +62,7 @@ public record Image(
         JsonNode user = process.path("user");
         JsonNode notes = config.path("annotations");
         return new Image(
-                bundle.resolve("rootfs"),
+                files,
                 // ENTRYPOINT [""] is how an image drops that of its base.
                 process.path("args")
                         .valueStream()
@@ -82,6 +85,13 @@ public record Image(
                         .split(","))),
                 StopSignal.parse(notes.path("org.opencontainers.image.stopSignal")
                                 .asText())
-                        .orElse(StopSignal.TERM));
+                        .orElse(StopSignal.TERM),
+                // umoci adds a mount from "none" for each.
+                config.path("mounts")
+                        .valueStream()
+                        .filter(mount -> mount.path("source").asText().equals("none"))
+                        .map(mount -> mount.path("destination").asText())
+                        .sorted()
+                        .toList());
     }
 }

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import lamplighter.protocol.state.app.DefinitionKeys;
 
-/** Where an image comes from. Text that parses can name nothing but an image: no flag, and no other transport of skopeo. */
+/** Where an image comes from. Text that parses can name nothing but an image: no flag, and no other part of a URL. */
 public sealed interface ImageRef {
     /** @throws IllegalArgumentException with what is wrong */
     static ImageRef parse(String text) {
@@ -47,10 +47,5 @@ public sealed interface ImageRef {
     /** @param digest SHA-256 in hexadecimal, which counts before the tag */
     record Registry(String name, String tag, Optional<String> digest) implements ImageRef {
         private static final int LONGEST = 512;
-
-        /** Such a registry needs no certificate. */
-        boolean isOnLoopback() {
-            return name.matches("(localhost|127(\\.[0-9]+){3})(:[0-9]+)?/.*");
-        }
     }
 }

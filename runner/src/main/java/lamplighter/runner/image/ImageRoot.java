@@ -11,21 +11,26 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** An image's files while it is being unpacked, when nothing else changes them. Its links are followed as its container will, and so never lead out. */
-record ImageRoot(Path root) {
+/** An image's files, while nothing else changes them. Its links are followed as its container will, and so never lead out. */
+public record ImageRoot(Path root) {
     /** As in Linux. */
     private static final int MOST_LINKS = 40;
+
+    private static final int MOST_ACCOUNTS_BYTES = 16 << 20;
 
     /** The runtime mounts a file on each, which it cannot do on a folder. */
     private static final List<String> MOUNTED_FILES = List.of("etc/hosts", "etc/resolv.conf");
 
     /** Makes a root that has only its accounts, as plain files. umoci opens those as root, be they devices or links to the machine's files. */
-    void linkAccountsInto(Path folder) throws IOException {
+    void copyAccountsInto(Path folder) throws IOException {
         Files.createDirectories(folder.resolve("etc"));
         for (String name : List.of("etc/passwd", "etc/group")) {
             Path file = resolve(name);
             if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-                Files.createLink(folder.resolve(name), file);
+                if (Files.size(file) > MOST_ACCOUNTS_BYTES) {
+                    throw new IOException("its /" + name + " is larger than " + (MOST_ACCOUNTS_BYTES >> 20) + " MiB");
+                }
+                Files.copy(file, folder.resolve(name));
             } else if (Files.exists(file, NOFOLLOW_LINKS)) {
                 throw new IOException("its /" + name + " is not a plain file");
             }
@@ -53,7 +58,7 @@ record ImageRoot(Path root) {
     }
 
     /** A path beneath the root with no link in it. It need not exist. */
-    private Path resolve(String name) throws IOException {
+    public Path resolve(String name) throws IOException {
         var parts = new ArrayDeque<Path>();
         try {
             Path.of(name).forEach(parts::add);

@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import lamplighter.protocol.agent.slots.Urgency;
+import lamplighter.runner.registry.Registries;
+import lamplighter.runner.registry.SettingsFiles;
 import lamplighter.runner.run.DiskWork;
 import lamplighter.runner.tools.Tool;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +29,16 @@ public final class Images {
     private static final System.Logger LOG = System.getLogger(Images.class.getName());
     private static final String QUEUE_IS_FULL = "too many fetches wait for its registry";
 
-    private final ImageTools tools;
-    private final ImageFolder folder;
+    private final Fetcher fetcher;
+    private final ImageStore store;
     private final Executor thread;
     private final AllowedFolders allowed;
     private final FetchQueue fetches;
     private final Pins pins;
-    private final Map<Name, List<Consumer<Outcome>>> waiting = new HashMap<>();
+    private final Map<Wish, List<Consumer<Outcome>>> waiting = new HashMap<>();
 
-    /** For the fetchers' threads. Different names may turn out to need the same. */
-    private final Map<Download, CompletableFuture<Boolean>> downloads = new ConcurrentHashMap<>();
-
-    /** With its source, so that one which hangs or fails affects only those who named it. */
-    private record Download(ImageRef ref, String digest) {}
+    /** With its urgency, so that it waits behind nothing less urgent. */
+    private record Wish(Name name, Urgency urgency) {}
 
     /**
      * What a pin or a fetch belongs to. An app's own reference may be a stranger's once that app is deleted, so its text is not enough.
@@ -64,16 +61,21 @@ public final class Images {
 
     public record Missing(String why) implements Outcome {}
 
+    /** @param volumes as {@link Image#volumes} */
+    public record Found(String digest, List<String> volumes) {}
+
     /** @param held null if it must be fetched */
     private record Look(ImageRef ref, @Nullable Held held) {}
 
     /**
      * @param allowed where a definition's image may lie on the machine
+     * @param tools do all the work on an image's bytes, so they set what share of the machine a fetch gets
      * @param fetchers threads that may block, and that live as long as what they start
      */
-    public Images(Path folder, List<Path> allowed, Tool tool, Executor thread, Executor fetchers) throws IOException {
-        tools = new ImageTools(tool);
-        this.folder = new ImageFolder(folder, tools);
+    public Images(Path folder, List<Path> allowed, Function<Urgency, Tool> tools, Executor thread, Executor fetchers)
+            throws IOException {
+        fetcher = new Fetcher(folder, tools, new Registries(SettingsFiles.ofMachine()));
+        store = fetcher.store;
         this.allowed = new AllowedFolders(allowed, folder);
         pins = new Pins(folder);
         this.thread = thread;
@@ -81,7 +83,7 @@ public final class Images {
     }
 
     /** Answers later. Before a fetch, it calls {@code mustWait}. */
-    public void hold(Name name, boolean mayFetch, Runnable mustWait, Consumer<Outcome> then) {
+    public void hold(Name name, Urgency urgency, boolean mayFetch, Runnable mustWait, Consumer<Outcome> then) {
         Consumer<Look> found = look -> {
             if (look.held() != null) {
                 then.accept(look.held());
@@ -89,24 +91,24 @@ public final class Images {
                 then.accept(missing(name.reference(), "it is not at hand"));
             } else {
                 mustWait.run();
-                await(name, look.ref(), then);
+                await(new Wish(name, urgency), look.ref(), then);
             }
         };
         DiskWork.run(() -> look(name), thread, found, why -> then.accept(missing(name.reference(), why)));
     }
 
-    /** Answers later, with the digest that a definition's reference names now. It shares no earlier question, since a push may lie between. */
-    public void lookUp(String reference, Consumer<String> found, Consumer<Missing> failed) {
+    /** Answers later, with the image that a definition's reference names now. It shares no earlier question, since a push may lie between. */
+    public void lookUp(String reference, Consumer<Found> found, Consumer<Missing> failed) {
         Consumer<ImageRef> ask = ref -> {
             Runnable question = () -> {
                 try {
-                    String digest = tools.digestOf(ref);
-                    thread.execute(() -> found.accept(digest));
+                    Found image = fetcher.lookUp(ref);
+                    thread.execute(() -> found.accept(image));
                 } catch (IOException | RuntimeException | Error e) {
                     thread.execute(() -> failed.accept(missing(reference, causeOf(e))));
                 }
             };
-            if (!fetches.add(ref, question)) {
+            if (!fetches.add(ref, Urgency.WANTED, question)) {
                 failed.accept(missing(reference, QUEUE_IS_FULL));
             }
         };
@@ -117,10 +119,21 @@ public final class Images {
                 why -> failed.accept(missing(reference, why)));
     }
 
+    /**
+     * Names the images that are to be evicted last, in place of those named before. It fetches nothing. A {@link Urgency#STANDING} fetch is
+     * refused once it and the images before it would take more than a quarter of the disk, beside what running apps use.
+     *
+     * @param digests the most wanted first
+     */
+    public void keep(List<String> digests) {
+        store.keep(digests);
+    }
+
     /** Evicts unused images if something else has filled the disk, and syncs the new ones. On any thread that may block. */
     public void tend() throws IOException {
-        folder.makeRoom();
-        folder.sync();
+        store.downloads.removeOld();
+        store.makeRoom(List.of());
+        store.sync();
     }
 
     /** Blocks. */
@@ -140,97 +153,66 @@ public final class Images {
                 ref,
                 pinned == null
                         ? null
-                        : folder.hold(pinned).map(image -> held(image, pinned)).orElse(null));
+                        : store.hold(pinned).map(image -> held(image, pinned)).orElse(null));
     }
 
     private Held held(Image image, String digest) {
-        return new Held(image, digest, () -> folder.release(digest));
+        return new Held(image, digest, () -> store.release(digest));
     }
 
-    private void await(Name name, ImageRef ref, Consumer<Outcome> then) {
-        List<Consumer<Outcome>> waiters = waiting.computeIfAbsent(name, _ -> new ArrayList<>());
+    private void await(Wish wish, ImageRef ref, Consumer<Outcome> then) {
+        List<Consumer<Outcome>> waiters = waiting.computeIfAbsent(wish, _ -> new ArrayList<>());
         waiters.add(then);
-        if (waiters.size() == 1 && !fetches.add(ref, () -> fetch(name, ref, waiters))) {
-            waiting.remove(name);
-            then.accept(missing(name.reference(), QUEUE_IS_FULL));
+        if (waiters.size() == 1 && !fetches.add(ref, wish.urgency(), () -> fetch(wish, ref, waiters))) {
+            waiting.remove(wish);
+            then.accept(missing(wish.name().reference(), QUEUE_IS_FULL));
         }
     }
 
     /** On a fetcher's thread. It holds the image itself until the waiters do, or another fetch could evict it in between. */
-    private void fetch(Name name, ImageRef ref, List<Consumer<Outcome>> waiters) {
+    private void fetch(Wish wish, ImageRef ref, List<Consumer<Outcome>> waiters) {
+        Name name = wish.name();
         String reference = name.reference();
         String pinned = null;
         try {
             pinned = pinOf(name); // Again, since a fetch may have ended during the look.
-            String digest = pinned != null ? pinned : tools.digestOf(ref);
-            Image image = obtain(reference, ref, digest);
-            if (pinned == null && !name.isDefined()) {
-                pinHeld(name, digest);
+            String digest = pinned != null ? pinned : fetcher.digestOf(ref, wish.urgency());
+            Image image = fetcher.obtain(reference, ref, digest, wish.urgency());
+            if (pinned == null && !name.isDefined() && !pinHeld(name, digest)) {
+                fetch(wish, ref, waiters); // A fetch of another urgency has pinned it meanwhile.
+                return;
             }
             LOG.log(INFO, "the image " + reference + " is pinned to sha256:" + digest);
             thread.execute(() -> {
-                waiting.remove(name);
+                waiting.remove(wish);
                 waiters.forEach(waiter -> {
-                    folder.holdOnceMore(digest);
+                    store.holdOnceMore(digest);
                     waiter.accept(held(image, digest));
                 });
-                folder.release(digest);
+                store.release(digest);
             });
         } catch (IOException | RuntimeException | Error e) {
             String why = causeOf(e);
             // Short, since a beat carries only the start of the cause.
             String what = pinned == null ? reference : "%s, pinned to sha256:%.12s,".formatted(reference, pinned);
             thread.execute(() -> {
-                waiting.remove(name);
+                waiting.remove(wish);
                 waiters.forEach(waiter -> waiter.accept(missing(what, why)));
             });
         }
     }
 
-    private void pinHeld(Name name, String digest) throws IOException {
+    /** Releases the image unless this pins it. */
+    private boolean pinHeld(Name name, String digest) throws IOException {
+        boolean isPinned = false;
         try {
-            pins.put(name, digest);
-        } catch (IOException e) {
-            folder.release(digest);
-            throw e;
-        }
-    }
-
-    /** Holds it. A download that is under way is awaited, and its failure shared. */
-    private Image obtain(String reference, ImageRef ref, String digest) throws IOException {
-        var download = new Download(ref, digest);
-        var own = new CompletableFuture<Boolean>();
-        CompletableFuture<Boolean> other = downloads.putIfAbsent(download, own);
-        if (other != null) {
-            awaitDownload(other);
-            return holdOrDownload(reference, ref, digest);
-        }
-        try {
-            return holdOrDownload(reference, ref, digest);
-        } catch (IOException e) {
-            own.completeExceptionally(e);
-            throw e;
+            isPinned = pins.put(name, digest);
+            return isPinned;
         } finally {
-            downloads.remove(download, own);
-            own.complete(true);
+            if (!isPinned) {
+                store.release(digest);
+            }
         }
-    }
-
-    private static void awaitDownload(CompletableFuture<Boolean> download) throws IOException {
-        try {
-            download.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-        }
-    }
-
-    private Image holdOrDownload(String reference, ImageRef ref, String digest) throws IOException {
-        Optional<Image> known = folder.hold(digest);
-        if (known.isPresent()) {
-            return known.get();
-        }
-        LOG.log(INFO, "fetching the image " + reference);
-        return folder.add(digest, (bundle, watch) -> tools.fetch(ref, digest, bundle, watch));
     }
 
     private static @Nullable String causeOf(Throwable failure) {

@@ -10,20 +10,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import lamplighter.protocol.kernel.Json;
 import org.jspecify.annotations.Nullable;
 
-/** Reads OCI layouts in place. The tools could, but take a tag only, and cost more to start than a small image does to unpack. */
+/** Reads the JSON of OCI layouts and of images within the guard's small heap, and writes the layouts that umoci is shown. */
 final class Layouts {
     /** The tag of the one image in a {@link #view}. */
     static final String TAG = "image";
 
     private static final String REF_NAME = "org.opencontainers.image.ref.name";
-    static final String OCI = "application/vnd.oci.image.";
-    private static final int MOST_JSON_BYTES = 4 << 20;
+    private static final String OCI = "application/vnd.oci.image.";
+    static final int MOST_JSON_BYTES = 4 << 20;
 
     /** An honest index of the largest size has fewer. Each may take 100 bytes of the guard's small heap. */
     private static final int MOST_TOKENS = 300_000;
@@ -76,30 +78,43 @@ final class Layouts {
         return digest.substring("sha256:".length());
     }
 
-    /** Makes a layout that has just that index or manifest, and shares a folder of blobs. Returns its name for the tools. */
-    static String view(Path view, Path blobs, String type, String digest) throws IOException {
-        Path blob = blobs.resolve(digest);
-        Files.createSymbolicLink(Files.createDirectories(view.resolve("blobs")).resolve("sha256"), blobs);
-        Files.writeString(view.resolve("oci-layout"), "{\"imageLayoutVersion\":\"1.0.0\"}");
-        var entry = Map.of(
-                "mediaType",
-                type,
-                "digest",
-                "sha256:" + digest,
-                "size",
-                Files.size(blob),
-                "annotations",
-                Map.of(REF_NAME, TAG));
+    record Blob(Path file, String digest) {}
+
+    /** Makes a layout of one image, out of links to its parts. The layers are plain archives. */
+    static void view(Path view, Blob config, List<Blob> layers) throws IOException {
+        Path blobs = Files.createDirectories(view.resolve("blobs/sha256"));
+        var entries = new ArrayList<Map<String, Object>>();
+        for (Blob layer : layers) {
+            entries.add(link(layer, "layer.v1.tar", blobs));
+        }
+        byte[] manifest = Json.encode(
+                Map.of("schemaVersion", 2, "config", link(config, "config.v1+json", blobs), "layers", entries));
+        Map<String, Object> entry = link(write(view.resolve("manifest"), manifest), "manifest.v1+json", blobs);
+        entry.put("annotations", Map.of(REF_NAME, TAG));
         Files.write(view.resolve("index.json"), Json.encode(Map.of("schemaVersion", 2, "manifests", List.of(entry))));
-        return view.getFileName() + ":" + TAG;
+        Files.writeString(view.resolve("oci-layout"), "{\"imageLayoutVersion\":\"1.0.0\"}");
     }
 
-    static <T> T read(Path file, Use<T> use) throws IOException {
+    static Blob write(Path file, byte[] content) throws IOException {
+        return new Blob(
+                Files.write(file, content), Hashing.sha256().hashBytes(content).toString());
+    }
+
+    /** The link is relative, so that it holds in a jail too. */
+    private static Map<String, Object> link(Blob blob, String type, Path blobs) throws IOException {
+        Files.createSymbolicLink(
+                blobs.resolve(blob.digest()),
+                blobs.toRealPath().relativize(blob.file().toRealPath()));
+        return new HashMap<>(
+                Map.of("mediaType", OCI + type, "digest", "sha256:" + blob.digest(), "size", Files.size(blob.file())));
+    }
+
+    private static <T> T read(Path file, Use<T> use) throws IOException {
         return read(file, null, use);
     }
 
-    static <T> T readBlob(Path blobs, String digest, Use<T> use) throws IOException {
-        return read(blobs.resolve(digest), digest, use);
+    static <T> T readBlob(Path file, String digest, Use<T> use) throws IOException {
+        return read(file, digest, use);
     }
 
     private static <T> T read(Path file, @Nullable String digest, Use<T> use) throws IOException {
@@ -110,7 +125,8 @@ final class Layouts {
             byte[] content = startOf(file, size);
             if (digest != null
                     && !Hashing.sha256().hashBytes(content).toString().equals(digest)) {
-                throw new IOException(file + " does not match its digest, or is larger than 4 MiB");
+                throw new IOException(
+                        "its part sha256:%.12s does not match its digest, or is larger than 4 MiB".formatted(digest));
             }
             return use.of(READER.readTree(content));
         } catch (JacksonException _) {
@@ -120,7 +136,7 @@ final class Layouts {
         }
     }
 
-    static byte[] startOf(Path file, int bytes) throws IOException {
+    private static byte[] startOf(Path file, int bytes) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IOException("there is no file " + file);
         }

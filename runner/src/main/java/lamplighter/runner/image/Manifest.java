@@ -1,84 +1,97 @@
 package lamplighter.runner.image;
 
-import static lamplighter.runner.image.Layouts.OCI;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import lamplighter.protocol.kernel.Json;
+import lamplighter.runner.tools.Tool;
 
 /**
- * One image's manifest. Docker's format and OCI's differ only in their labels, which some builders mix. The tools refuse a mixture,
- * so they are shown the image with OCI's labels throughout.
+ * What one image consists of, on this box's processor. Docker's format and OCI's differ only in their labels, which some builders mix or get
+ * wrong. So no label is read, and a layer's first bytes tell how it is compressed.
  *
- * @param blobs the folder that holds its parts, each under its digest
+ * @param digest its own, and not that of an index which lists it
+ * @param layers the lowest first
  */
-record Manifest(Part config, List<Part> layers, Path blobs) {
-    private static final int MOST_LAYERS = 512;
+record Manifest(String digest, Config config, List<Part> layers) {
+    private static final int MOST_INDEXES = 3;
     private static final int MOST_PATH_CHARS = 8192;
 
-    /** As RFC 6838 has it. */
-    private static final int LONGEST_LABEL = 255;
-
-    private static final byte[] GZIP = {0x1f, (byte) 0x8b};
-    private static final String TYPE = OCI + "manifest.v1+json";
-    private static final String LAYER = OCI + "layer.v1.tar";
-    private static final String DOCKERS_LAYER = "application/vnd.docker.image.rootfs.diff.tar";
-    private static final String FOREIGN_LAYER = "application/vnd.docker.image.rootfs.foreign.diff.tar";
-    private static final Map<String, String> OCI_LABELS = Map.ofEntries(
-            Map.entry("application/vnd.docker.container.image.v1+json", OCI + "config.v1+json"),
-            Map.entry(FOREIGN_LAYER, LAYER),
-            Map.entry(FOREIGN_LAYER + ".gzip", LAYER + "+gzip"),
-            Map.entry(DOCKERS_LAYER, LAYER),
-            Map.entry(DOCKERS_LAYER + ".gzip", LAYER + "+gzip"),
-            Map.entry(DOCKERS_LAYER + ".zstd", LAYER + "+zstd"));
-
-    record Part(String label, String digest, long size) {
+    record Part(String digest, long size) {
         static Part of(JsonNode json) throws IOException {
-            String label = json.path("mediaType").asText();
-            if (label.length() > LONGEST_LABEL) {
-                throw new IOException("its manifest has a media type that is too long");
-            }
-            return new Part(
-                    OCI_LABELS.getOrDefault(label, label),
-                    Layouts.hexOf(json.path("digest").asText()),
-                    json.path("size").asLong());
+            long size = json.path("size").asLong();
+            Fetch.checkSize(size);
+            return new Part(Layouts.hexOf(json.path("digest").asText()), Math.max(0, size));
         }
     }
 
-    /** Empty for an index, and for Docker's first format. */
-    static Optional<Manifest> of(JsonNode json, Path blobs) throws IOException {
-        if (json.has("manifests") || json.has("fsLayers")) {
-            return Optional.empty();
+    /** Its file, and what its author chose and umoci leaves out. */
+    record Config(Path file, String digest, Optional<String> home, List<String> volumes) {}
+
+    private sealed interface Document {}
+
+    private record Index(String chosen) implements Document {}
+
+    private record Parts(Part config, List<Part> layers) implements Document {}
+
+    /** Refuses an image for another processor. Blocks. */
+    static Manifest read(Source source, String named, Tool.Watch watch) throws IOException {
+        String digest = named;
+        for (int i = 0; i <= MOST_INDEXES; i++) {
+            switch (Layouts.readBlob(source.manifest(digest, watch), digest, Manifest::documentOf)) {
+                case Index(String chosen) -> digest = chosen;
+                case Parts(Part config, List<Part> layers) -> {
+                    if (config.size() > Layouts.MOST_JSON_BYTES) {
+                        throw new IOException("its config is larger than 4 MiB");
+                    }
+                    return new Manifest(digest, configIn(source.config(config, watch), config.digest()), layers);
+                }
+            }
         }
-        if (json.path("layers").size() > MOST_LAYERS) {
-            throw new IOException("it has more than " + MOST_LAYERS + " layers");
+        throw new IOException("its indexes are nested too deeply");
+    }
+
+    private static Document documentOf(JsonNode json) throws IOException {
+        if (json.has("fsLayers")) {
+            throw new IOException("its manifest has Docker's schema 1, so push it again with a current tool");
+        }
+        if (json.has("manifests")) {
+            List<JsonNode> entries = json.path("manifests").valueStream().toList();
+            JsonNode best = entries.stream()
+                    .filter(entry -> platformOf(entry).fits())
+                    .min(Comparator.comparing(Manifest::platformOf, Platform.BEST_FIRST))
+                    .orElseThrow(() -> Platform.noneFits(
+                            entries.stream().map(Manifest::platformOf).toList()));
+            return new Index(Layouts.hexOf(best.path("digest").asText()));
+        }
+        if (json.path("layers").size() > Layers.MOST) {
+            throw new IOException("it has more than " + Layers.MOST + " layers");
         }
         var layers = new ArrayList<Part>();
         for (JsonNode layer : json.path("layers")) {
             layers.add(Part.of(layer));
         }
-        return Optional.of(new Manifest(Part.of(json.path("config")), layers, blobs));
+        return new Parts(Part.of(json.path("config")), layers);
     }
 
-    /** Reads what skopeo has copied to {@code dir:}. */
-    static Optional<Manifest> in(Path folder) throws IOException {
-        return Layouts.read(folder.resolve("manifest.json"), json -> of(json, folder));
+    private static Platform platformOf(JsonNode entry) {
+        return Platform.of(entry.path("platform"));
     }
 
-    /** What its author chose and umoci leaves out. */
-    record Config(Optional<String> home, List<String> volumes) {}
-
-    Config readConfig() throws IOException {
-        return Layouts.readBlob(blobs, config.digest(), json -> {
+    private static Config configIn(Path file, String digest) throws IOException {
+        return Layouts.readBlob(file, digest, json -> {
+            if (!json.has("rootfs")) {
+                throw new IOException("its manifest is not that of an image");
+            }
+            Platform platform = Platform.of(json);
+            if (!platform.fits()) {
+                throw Platform.noneFits(List.of(platform));
+            }
             Optional<String> home = json.at("/config/Env")
                     .valueStream()
                     .map(JsonNode::asText)
@@ -87,6 +100,7 @@ record Manifest(Part config, List<Part> layers, Path blobs) {
             List<String> volumes = json.at("/config/Volumes")
                     .propertyStream()
                     .map(Map.Entry::getKey)
+                    .sorted()
                     .toList();
             if (Stream.concat(home.stream(), volumes.stream())
                             .mapToInt(String::length)
@@ -94,40 +108,7 @@ record Manifest(Part config, List<Part> layers, Path blobs) {
                     > MOST_PATH_CHARS) {
                 throw new IOException("its HOME and its volumes have more than " + MOST_PATH_CHARS + " characters");
             }
-            return new Config(home, volumes);
+            return new Config(file, digest, home, volumes);
         });
-    }
-
-    /** By label and by content, since a plain layer is sometimes labelled as gzip. */
-    boolean isAllGzip() throws IOException {
-        for (Part layer : layers) {
-            byte[] start = Layouts.startOf(blobs.resolve(layer.digest()), GZIP.length);
-            if (!layer.label().equals(LAYER + "+gzip") || !Arrays.equals(start, GZIP)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Makes a layout of it with a folder of links beside it, and returns its name for the tools. */
-    String view(Path view) throws IOException {
-        Path links = Files.createDirectory(view.resolveSibling("links"));
-        var linked = new ArrayList<Map<String, Object>>();
-        for (Part layer : layers) {
-            linked.add(link(layer, links));
-        }
-        byte[] manifest = Json.encode(
-                Map.of("schemaVersion", 2, "mediaType", TYPE, "config", link(config, links), "layers", linked));
-        String digest = Hashing.sha256().hashBytes(manifest).toString();
-        Files.write(links.resolve(digest), manifest);
-        return Layouts.view(view, links, TYPE, digest);
-    }
-
-    private Map<String, Object> link(Part part, Path links) throws IOException {
-        String digest = part.digest();
-        if (!Files.isSymbolicLink(links.resolve(digest))) { // A layer may come twice.
-            Files.createSymbolicLink(links.resolve(digest), blobs.resolve(digest));
-        }
-        return Map.of("mediaType", part.label(), "digest", "sha256:" + digest, "size", part.size());
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -44,11 +45,17 @@ public final class Pins {
         }
     }
 
-    void put(Images.Name name, String digest) throws IOException {
+    /** False if the name has a pin already, which stays. */
+    boolean put(Images.Name name, String digest) throws IOException {
         Files.createDirectories(folder);
-        Files.createSymbolicLink(
-                fileOf(name),
-                Path.of(Base64.getUrlEncoder().encodeToString(HexFormat.of().parseHex(digest))));
+        try {
+            Files.createSymbolicLink(
+                    fileOf(name),
+                    Path.of(Base64.getUrlEncoder().encodeToString(HexFormat.of().parseHex(digest))));
+            return true;
+        } catch (FileAlreadyExistsException _) {
+            return false;
+        }
     }
 
     private Path fileOf(Images.Name name) {

@@ -1,2 +1,2 @@
-/** The images that containers start from: fetched and unpacked by skopeo and umoci, and kept by digest. */
+/** The images that containers start from. Each layer is fetched and unpacked once, kept by its digest, and shared by overlayfs. */
 package lamplighter.runner.image;

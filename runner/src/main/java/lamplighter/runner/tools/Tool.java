@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,6 +31,14 @@ public final class Tool {
         Watch NONE = () -> {};
 
         void check() throws IOException;
+
+        /** Waits so long, and checks as often as for a program. */
+        default void checkFor(Duration time) throws IOException {
+            for (Duration left = time; left.isPositive(); left = left.minus(LOOK_GAP)) {
+                Uninterruptibles.sleepUninterruptibly(LOOK_GAP);
+                check();
+            }
+        }
     }
 
     /** Reads an output to its end, and returns the little that is kept of it. */
@@ -40,11 +49,36 @@ public final class Tool {
         byte[] of(InputStream output) throws IOException;
     }
 
+    /** The program ran to its end, and its exit status was not 0. */
+    public static final class Failure extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private final byte[] output;
+
+        private Failure(String complaint, byte[] output) {
+            super(complaint);
+            this.output = output;
+        }
+    }
+
     private final List<String> prefix;
 
     /** @param prefix comes before each command line, and executes it */
     public Tool(List<String> prefix) {
         this.prefix = prefix;
+    }
+
+    /** For a program whose output tells how it fared. It fails only if there is none. */
+    public byte[] runWhateverItsStatus(List<String> command, String input, Duration limit, Watch watch)
+            throws IOException {
+        try {
+            return run(command, input, limit, watch);
+        } catch (Failure e) {
+            if (e.output.length == 0) {
+                throw e;
+            }
+            return e.output;
+        }
     }
 
     /** Returns the end of its standard output. The program does not outlive this process. */
@@ -74,7 +108,7 @@ public final class Tool {
                 watch.check();
             }
             if (process.exitValue() != 0) {
-                throw new IOException(complaint(errors.get(), process.exitValue()));
+                throw new Failure(complaint(errors.get(), process.exitValue()), output.get());
             }
             return output.get();
         } catch (InterruptedException | ExecutionException e) {

@@ -1,5 +1,8 @@
 package lamplighter.runner.image;
 
+import static lamplighter.protocol.agent.slots.Urgency.ORPHAN;
+import static lamplighter.protocol.agent.slots.Urgency.STANDING;
+import static lamplighter.protocol.agent.slots.Urgency.WANTED;
 import static lamplighter.runner.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,11 +31,11 @@ class FetchesTest {
         var queue = new FetchQueue(Runnable::run, threads::add);
         for (int i = 0; i < 20; i++) {
             for (String name : List.of("user" + i + "/site", "site" + i, "Docker.io/user/site" + i)) {
-                queue.add(ImageRef.parse(name), () -> {});
+                queue.add(ImageRef.parse(name), WANTED, () -> {});
             }
         }
-        queue.add(ImageRef.parse("localhost/site"), () -> {});
-        queue.add(ImageRef.parse("mirror:5000/site"), () -> {});
+        queue.add(ImageRef.parse("localhost/site"), WANTED, () -> {});
+        queue.add(ImageRef.parse("mirror:5000/site"), WANTED, () -> {});
 
         assertThat(threads).hasSize(FetchQueue.MOST_FOR_ONE_SOURCE + 2);
     }
@@ -43,11 +46,11 @@ class FetchesTest {
             throw new OutOfMemoryError("no thread");
         }));
         try (var thread = Executors.newSingleThreadExecutor()) {
-            var images = new Images(dir.resolve("images"), List.of(), broken, thread, thread);
+            var images = new Images(dir.resolve("images"), List.of(), _ -> broken, thread, thread);
             var name = new Images.Name("localhost/shop", true, "shop", null);
             for (int i = 0; i < 2; i++) {
                 var outcome = new CompletableFuture<Images.Outcome>();
-                thread.execute(() -> images.hold(name, true, () -> {}, outcome::complete));
+                thread.execute(() -> images.hold(name, WANTED, true, () -> {}, outcome::complete));
 
                 assertThat(outcome)
                         .succeedsWithin(Duration.ofMinutes(1))
@@ -62,7 +65,7 @@ class FetchesTest {
         Path calls = Files.createFile(dir.resolve("calls"));
         Path hangs = Files.createFile(dir.resolve("hangs"));
         var tool = new Tool(List.of("sh", "-c", """
-                case "$*" in *skopeo*) ;; *) exec "$@" ;; esac
+                case "$*" in *curl*) ;; *) exec "$@" ;; esac
                 echo >>"$0/calls"
                 while [ -e "$0/hangs" ]; do sleep 0.1; done
                 echo refused >&2; exit 1
@@ -73,22 +76,22 @@ class FetchesTest {
             var images = new Images(
                     dir.resolve("images"),
                     List.of(),
-                    tool,
+                    _ -> tool,
                     thread,
                     fetch -> fetchers.add(Thread.ofPlatform().start(fetch)));
             for (String app : List.of("a", "b", "c")) {
                 var name = new Images.Name("localhost/shop", true, app, "0".repeat(64));
-                thread.execute(() -> images.hold(name, true, () -> {}, outcomes::add));
+                thread.execute(() -> images.hold(name, WANTED, true, () -> {}, outcomes::add));
             }
             eventually(
                     "each downloads or waits",
-                    () -> calls.toFile().length()
-                                    + fetchers.stream()
+                    () -> calls.toFile().length() == 1
+                            && fetchers.stream()
                                             .flatMap(fetcher -> Stream.of(fetcher.getStackTrace()))
                                             .filter(frame ->
-                                                    frame.getMethodName().equals("awaitDownload"))
+                                                    frame.getMethodName().equals("awaitTurn"))
                                             .count()
-                            == 3);
+                                    == 2);
             Files.delete(hangs);
             eventually(
                     "each is answered",
@@ -117,9 +120,9 @@ class FetchesTest {
         var done = new ArrayList<String>();
         var queue = new FetchQueue(Runnable::run, threads::add);
         for (int i = 0; i < 100; i++) {
-            queue.add(ImageRef.parse("sick.example/site-" + i), () -> done.add("sick"));
+            queue.add(ImageRef.parse("sick.example/site-" + i), WANTED, () -> done.add("sick"));
         }
-        queue.add(ImageRef.parse("well.example/shop"), () -> done.add("well"));
+        queue.add(ImageRef.parse("well.example/shop"), WANTED, () -> done.add("well"));
         assertThat(threads).hasSize(FetchQueue.MOST_FOR_ONE_SOURCE + 1);
 
         threads.removeLast().run();
@@ -137,9 +140,9 @@ class FetchesTest {
         var done = new ArrayList<String>();
         var queue = new FetchQueue(Runnable::run, threads::add);
         for (int i = 0; i < 5000; i++) {
-            queue.add(ImageRef.parse("sick-" + i / 100 + ".example/site-" + i), () -> {});
+            queue.add(ImageRef.parse("sick-" + i / 100 + ".example/site-" + i), WANTED, () -> {});
         }
-        queue.add(ImageRef.parse("well.example/shop"), () -> done.add("well"));
+        queue.add(ImageRef.parse("well.example/shop"), WANTED, () -> done.add("well"));
 
         assertThat(threads.size()).isLessThan(FetchQueue.THREADS);
         threads.getLast().run();
@@ -166,16 +169,17 @@ class FetchesTest {
     }
 
     @Test
-    void aDownloadEndsOnlyOnceNothingArrives(@TempDir Path layout) throws IOException {
-        long looks = Progress.SILENCE.dividedBy(Tool.LOOK_GAP);
-        var progress = new Progress(layout);
-        for (int bytes = 1; bytes <= 3; bytes++) {
-            Files.write(layout.resolve("oci-put-blob"), new byte[bytes]);
-            for (int look = 0; look <= looks; look++) {
-                progress.check();
-            }
+    void standingFetchesGoOneAtATimeAndKeepNoOrphanWaiting() {
+        var threads = new ArrayDeque<Runnable>();
+        var done = new ArrayList<String>();
+        var queue = new FetchQueue(Runnable::run, threads::add);
+        for (int i = 0; i < 100; i++) {
+            queue.add(ImageRef.parse("one.example/site-" + i), STANDING, () -> {});
         }
+        queue.add(ImageRef.parse("one.example/shop"), ORPHAN, () -> done.add("orphan"));
 
-        assertThatThrownBy(progress::check).hasMessageContaining("has sent nothing");
+        assertThat(threads).hasSize(2);
+        threads.getLast().run();
+        assertThat(done).containsExactly("orphan");
     }
 }

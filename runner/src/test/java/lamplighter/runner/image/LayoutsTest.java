@@ -7,7 +7,6 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Executors;
 import lamplighter.runner.tools.Tool;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,16 +46,11 @@ class LayoutsTest {
 
         static void main(String[] arguments) {
             var layout = new ImageRef.Layout(Path.of(arguments[0]), "");
-            var tools = new ImageTools(new Tool(List.of()));
             try (var threads = Executors.newCachedThreadPool()) {
                 for (int i = 0; i < FETCHES; i++) {
                     threads.execute(() -> {
                         try {
-                            tools.fetch(
-                                    layout,
-                                    arguments[1],
-                                    Files.createTempDirectory(layout.folder(), ""),
-                                    Tool.Watch.NONE);
+                            var _ = Manifest.read(new LayoutSource(layout), arguments[1], Tool.Watch.NONE);
                         } catch (IOException _) {
                             System.out.println("refused");
                         }

@@ -1,0 +1,252 @@
+package lamplighter.runner.image;
+
+import static java.lang.System.Logger.Level.INFO;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import lamplighter.protocol.agent.slots.Urgency;
+import lamplighter.runner.registry.Unresponsive;
+import lamplighter.runner.tools.Tool;
+
+/**
+ * One try to bring an image into the store. Only the layers that the store lacks are fetched, each in its {@linkplain Turns turn}.
+ *
+ * <p>A layer's key is its digest. If it {@linkplain Unpacker needs those below it}, the key is a digest of theirs and its own.
+ */
+final class Fetch {
+    private static final System.Logger LOG = System.getLogger(Fetch.class.getName());
+
+    /** Or one image could drive out all the others. */
+    private static final long LARGEST_IMAGE = 16L << 30;
+
+    /** As Docker does. One is unpacked while the next arrives. */
+    private static final int LAYERS_AT_ONCE = 3;
+
+    private final ImageStore store;
+    private final Turns turns;
+    private final Set<String> needOthers;
+    private final Disk disk;
+    private final Source source;
+    private final Urgency urgency;
+    private final String digest;
+    private final Manifest manifest;
+    private final Path work;
+
+    /** Of each layer that is held. */
+    private final AtomicReferenceArray<String> keys;
+
+    private final AtomicInteger unpacked = new AtomicInteger();
+
+    /**
+     * What all fetches have in common.
+     *
+     * @param needOthers digests of layers that tar was seen to fail on, so that those who waited for one do not each try again
+     */
+    record Shared(ImageStore store, Turns turns, Set<String> needOthers) {}
+
+    /** @param work a folder to make, which the caller removes */
+    Fetch(Shared shared, Disk disk, Source source, Urgency urgency, String digest, Manifest manifest, Path work) {
+        store = shared.store();
+        turns = shared.turns();
+        needOthers = shared.needOthers();
+        this.disk = disk;
+        this.source = source;
+        this.urgency = urgency;
+        this.digest = digest;
+        this.manifest = manifest;
+        this.work = work;
+        keys = new AtomicReferenceArray<>(manifest.layers().size());
+    }
+
+    static void checkSize(long bytes) throws IOException {
+        if (bytes > LARGEST_IMAGE) {
+            throw new IOException("it takes more than " + (LARGEST_IMAGE >> 30) + " GiB");
+        }
+    }
+
+    /** The image is then held. Blocks. */
+    Image run(Tool.Watch outer) throws IOException {
+        Tool.Watch watch = () -> {
+            outer.check();
+            needRoom();
+        };
+        try {
+            // Before any eviction, which would take the layers of an older version.
+            List<Integer> missing = IntStream.range(0, keys.length())
+                    .filter(index -> !holdIfHere(index))
+                    .boxed()
+                    .toList();
+            long missingBytes =
+                    missing.stream().mapToLong(index -> layer(index).size()).sum();
+            checkSize(missingBytes);
+            checkShare(missingBytes);
+            source.checkPolicy(manifest, outer);
+            needRoom();
+            SideBySide.run(missing, LAYERS_AT_ONCE, watch, (index, both) -> inTurn(index, both, this::unpackAlone));
+            for (int index : missing) {
+                if (keys.get(index) == null) {
+                    inTurn(index, watch, this::unpackAboveOthers);
+                }
+            }
+            checkSize(heldBytes());
+            checkShare(0);
+            Path bundle = newFolder();
+            new Configurer(disk.tool(), manifest.config(), store.stack(held())).fill(bundle, newFolder(), watch);
+            Image image = store.add(digest, bundle, held());
+            LOG.log(
+                    INFO,
+                    "the image sha256:%.12s lacked %d of its %d layers, of %d bytes, and this fetch unpacked %d"
+                            .formatted(digest, missing.size(), keys.length(), missingBytes, unpacked.get()));
+            return image;
+        } finally {
+            held().forEach(store.layers::release);
+        }
+    }
+
+    /** Whether that was why it failed, and something has now made room. The disk may fill between two looks. Blocks. */
+    boolean madeRoomAfter(IOException failure) throws IOException {
+        if (!String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT).contains("no space left on device")) {
+            return false;
+        }
+        disk.delete(work);
+        if (!store.evictSomething(spared())) {
+            throw full();
+        }
+        return true;
+    }
+
+    @FunctionalInterface
+    private interface Step {
+        void take(int index, Unpacker unpacker, Tool.Watch watch) throws IOException;
+    }
+
+    private void inTurn(int index, Tool.Watch outer, Step step) throws IOException {
+        Manifest.Part layer = layer(index);
+        String name = Downloads.nameOf(source.name(), layer.digest());
+        var _ = turns.take(name, urgency, outer, Unresponsive.class::isInstance, watch -> {
+            if (holdIfHere(index)) {
+                return true;
+            }
+            Path both = newFolder();
+            try {
+                var unpacker = new Unpacker(
+                        disk.tool(),
+                        source.layer(layer, watch),
+                        Files.createDirectory(both.resolve("made")),
+                        Files.createDirectory(both.resolve("work")));
+                step.take(index, unpacker, watch);
+            } catch (Unpacker.WrongDigest e) {
+                source.forget(layer);
+                throw e;
+            }
+            // What else is left is small. After a failure, all goes with the fetch's folder, and keeps nobody from a
+            // turn.
+            if (keys.get(index) == null || needOthers.contains(layer.digest())) {
+                disk.delete(both, watch);
+            }
+            return true;
+        });
+    }
+
+    private void unpackAlone(int index, Unpacker unpacker, Tool.Watch watch) throws IOException {
+        String own = layer(index).digest();
+        OptionalLong size = needOthers.contains(own) ? OptionalLong.empty() : unpacker.alone(own, watch);
+        if (size.isPresent()) {
+            add(index, own, unpacker.made(), size.getAsLong());
+        } else {
+            needOthers.add(own);
+        }
+    }
+
+    private void unpackAboveOthers(int index, Unpacker unpacker, Tool.Watch watch) throws IOException {
+        Layers below = store.stack(IntStream.range(0, index).mapToObj(keys::get).toList());
+        add(
+                index,
+                keyWithOthers(index),
+                unpacker.made(),
+                unpacker.above(below, layer(index).digest(), watch));
+    }
+
+    private void add(int index, String key, Path made, long size) throws IOException {
+        checkSize(heldBytes() + size);
+        needRoom();
+        store.addLayer(key, made, size);
+        keys.set(index, key);
+        unpacked.incrementAndGet();
+        source.forget(layer(index));
+    }
+
+    private boolean holdIfHere(int index) {
+        for (String key : List.of(layer(index).digest(), keyWithOthers(index))) {
+            if (store.layers.hold(key)) {
+                keys.set(index, key);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** No digest begins so, or an archive could be made to have another layer's key. */
+    private String keyWithOthers(int index) {
+        var hasher = Hashing.sha256().newHasher();
+        manifest.layers().subList(0, index + 1).forEach(layer -> hasher.putString(layer.digest(), UTF_8));
+        return "stacked-" + hasher.hash();
+    }
+
+    private Manifest.Part layer(int index) {
+        return manifest.layers().get(index);
+    }
+
+    private List<String> held() {
+        var held = new ArrayList<String>();
+        for (int i = 0; i < keys.length(); i++) {
+            if (keys.get(i) != null) {
+                held.add(keys.get(i));
+            }
+        }
+        return held;
+    }
+
+    private long heldBytes() {
+        return held().stream().distinct().mapToLong(store.layers::sizeOf).sum();
+    }
+
+    private Path newFolder() throws IOException {
+        return Files.createTempDirectory(Files.createDirectories(work), "");
+    }
+
+    /** An image that nobody needs yet drives out none that is wanted more. */
+    private List<String> spared() {
+        return urgency == Urgency.STANDING ? store.keptBefore(digest) : List.of();
+    }
+
+    private void checkShare(long more) throws IOException {
+        if (urgency == Urgency.STANDING && !store.fitsShare(spared(), held(), more)) {
+            throw new IOException("the images that this box keeps as an heir have used up their share of its disk");
+        }
+    }
+
+    private void needRoom() throws IOException {
+        if (disk.isShort()) {
+            checkSize(heldBytes() + disk.bytesIn(work));
+            if (!store.makeRoom(spared())) {
+                throw full();
+            }
+        }
+    }
+
+    private IOException full() {
+        return new IOException("the disk of " + disk.folder() + " is full");
+    }
+}

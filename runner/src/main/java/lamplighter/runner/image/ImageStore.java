@@ -1,0 +1,262 @@
+package lamplighter.runner.image;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The images on the box's disk, and the layers that they share. A layer stays while an image lists it or a fetch holds it.
+ *
+ * <p>When the disk is short, what no image lists goes first. Then go the images that are not {@linkplain #keep kept}, the least recently used
+ * first, and then the kept ones, the least wanted first. An image that is held never goes.
+ *
+ * <pre>
+ * sha256/DIGEST/   an image: config.json, the keys of its layers, and in rootfs/ its top layer. One from 0.6.1 has all its files there.
+ * layers/KEY/      a layer, in files/
+ * partial/         what is coming or going
+ * </pre>
+ */
+final class ImageStore {
+    private static final System.Logger LOG = System.getLogger(ImageStore.class.getName());
+
+    /** Kept images that no app uses may take one such part of the disk. */
+    static final int PARTS_FOR_ONE_KEPT = 4;
+
+    static final String OWN_FILES = "rootfs";
+    static final String LAYERS_FILES = "files";
+
+    /** One key on each line, the lowest first. */
+    private static final String LIST = "layers";
+
+    final Shelf layers;
+    final Downloads downloads;
+    private final Shelf images;
+    private final Disk disk;
+
+    private final Map<String, List<String>> layersOf = new ConcurrentHashMap<>();
+    private final Multiset<String> listed = ConcurrentHashMultiset.create();
+    private volatile List<String> kept = List.of();
+
+    /** Held while a folder comes, goes or is marked. */
+    private final Object changing = new Object();
+
+    private final Object evicting = new Object();
+
+    /** Blocks. */
+    ImageStore(Disk disk, Turns turns) throws IOException {
+        this.disk = disk;
+        layers = new Shelf(disk, "layers");
+        images = new Shelf(disk, "sha256");
+        downloads = new Downloads(disk, turns);
+        Set<String> whole = Set.copyOf(layers.keys());
+        for (String digest : images.keys()) {
+            Path list = images.folderOf(digest).resolve(LIST);
+            List<String> keys = Files.exists(list) ? Files.readAllLines(list) : List.of();
+            if (whole.containsAll(keys)) {
+                list(digest, keys);
+            } else {
+                var _ = images.remove(digest);
+            }
+        }
+        try (Stream<Path> leftovers = Files.list(disk.partial())) {
+            if (leftovers.findAny().isPresent()) {
+                disk.delete(disk.partial());
+            }
+        }
+    }
+
+    /** If the image is here, it stays until {@link #release}. Blocks. */
+    Optional<Image> hold(String digest) throws IOException {
+        if (!images.hold(digest)) {
+            return Optional.empty();
+        }
+        if (!keysOf(digest).stream().map(layers::folderOf).allMatch(Files::exists)) {
+            images.release(digest);
+            return Optional.empty();
+        }
+        return Optional.of(readHeld(digest));
+    }
+
+    private Image readHeld(String digest) throws IOException {
+        try {
+            Path folder = images.folderOf(digest);
+            var topFirst = new ArrayList<>(List.of(disk.folder().relativize(folder.resolve(OWN_FILES))));
+            topFirst.addAll(stack(keysOf(digest)).topFirst());
+            return Image.ofBundle(folder, new Layers(disk.folder(), topFirst));
+        } catch (IOException | RuntimeException e) {
+            release(digest);
+            throw e;
+        }
+    }
+
+    /** @param keys the lowest first. Of a layer that comes twice, the higher hides all of the lower. */
+    Layers stack(List<String> keys) {
+        return new Layers(
+                disk.folder(),
+                keys.reversed().stream()
+                        .distinct()
+                        .map(key ->
+                                disk.folder().relativize(layers.folderOf(key).resolve(LAYERS_FILES)))
+                        .toList());
+    }
+
+    void holdOnceMore(String digest) {
+        images.holdOnceMore(digest);
+    }
+
+    void release(String digest) {
+        images.release(digest);
+    }
+
+    /** The layer is then held. Blocks. */
+    void addLayer(String key, Path made, long size) throws IOException {
+        synchronized (changing) {
+            layers.add(key, made, size);
+        }
+    }
+
+    /** The caller holds the layers. The image is then held. Blocks. */
+    Image add(String digest, Path made, List<String> keys) throws IOException {
+        Files.write(made.resolve(LIST), keys);
+        synchronized (changing) {
+            // Before the image can be held, which may be at once.
+            if (!Files.exists(images.folderOf(digest))) {
+                list(digest, keys);
+            }
+            images.add(digest, made, 0);
+        }
+        return readHeld(digest);
+    }
+
+    private List<String> keysOf(String digest) {
+        return layersOf.getOrDefault(digest, List.of());
+    }
+
+    private void list(String digest, List<String> keys) {
+        listed.addAll(keys);
+        keysOf(digest).forEach(listed::remove);
+        layersOf.put(digest, keys);
+    }
+
+    /** @param digests the most wanted first */
+    void keep(List<String> digests) {
+        kept = List.copyOf(digests);
+    }
+
+    /** The kept images that are wanted more than this one. */
+    List<String> keptBefore(String digest) {
+        List<String> all = kept;
+        return all.contains(digest) ? all.subList(0, all.indexOf(digest)) : all;
+    }
+
+    /**
+     * Whether those images and layers, and so many bytes more, fit the share of kept images. A layer counts once, and not at all while an app
+     * uses it. Blocks.
+     */
+    boolean fitsShare(List<String> digests, List<String> keys, long more) throws IOException {
+        var counted = new HashSet<>(keys);
+        digests.forEach(digest -> counted.addAll(keysOf(digest)));
+        images.keys().stream()
+                .filter(images::isHeld)
+                .forEach(digest -> keysOf(digest).forEach(counted::remove));
+        return counted.stream().mapToLong(layers::sizeOf).sum() + more <= disk.bytes() / PARTS_FOR_ONE_KEPT;
+    }
+
+    /** Makes what is new outlast a loss of power. Blocks. */
+    void sync() throws IOException {
+        List<String> newLayers;
+        List<String> newImages;
+        synchronized (changing) {
+            newLayers = layers.takeUnsynced();
+            newImages = images.takeUnsynced();
+        }
+        if (newLayers.isEmpty() && newImages.isEmpty()) {
+            return;
+        }
+        disk.sync();
+        synchronized (changing) {
+            layers.markSynced(newLayers);
+            images.markSynced(newImages);
+        }
+    }
+
+    /**
+     * Evicts until the reserves are free. False if that was not enough. Blocks.
+     *
+     * @param spared images that must stay
+     */
+    boolean makeRoom(List<String> spared) throws IOException {
+        // One at a time, or a second would evict for space that the first is about to free.
+        synchronized (evicting) {
+            while (disk.isShort()) {
+                if (!evictSomething(spared)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    /** False if nothing may go. Blocks. */
+    boolean evictSomething(List<String> spared) throws IOException {
+        if (evictUnlistedLayers() || downloads.removeIdle()) {
+            return true;
+        }
+        List<String> wanted = kept;
+        var order = new ArrayList<>(images.keys());
+        order.removeAll(Set.copyOf(wanted));
+        order.addAll(wanted.reversed());
+        order.removeAll(Set.copyOf(spared));
+        for (String digest : order) {
+            if (evictImage(digest)) {
+                evictUnlistedLayers();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean evictImage(String digest) throws IOException {
+        Optional<Path> leaving;
+        synchronized (changing) {
+            leaving = images.remove(digest);
+            if (leaving.isEmpty()) {
+                return false;
+            }
+            keysOf(digest).forEach(listed::remove);
+            layersOf.remove(digest);
+        }
+        LOG.log(INFO, "the disk is short, so the unused image sha256:" + digest + " is removed");
+        disk.delete(leaving.get());
+        return true;
+    }
+
+    private boolean evictUnlistedLayers() throws IOException {
+        boolean any = false;
+        for (String key : layers.keys()) {
+            if (!listed.contains(key)) {
+                Optional<Path> leaving;
+                synchronized (changing) {
+                    leaving = listed.contains(key) ? Optional.empty() : layers.remove(key);
+                }
+                if (leaving.isPresent()) {
+                    disk.delete(leaving.get());
+                    any = true;
+                }
+            }
+        }
+        return any;
+    }
+}

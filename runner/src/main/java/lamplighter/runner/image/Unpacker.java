@@ -1,0 +1,136 @@
+package lamplighter.runner.image;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.runner.tools.IdRange;
+import lamplighter.runner.tools.Tool;
+
+/**
+ * Makes a layer's archive into a folder for overlayfs. A stranger wrote the archive, so the tools that read it see only the machine's programs,
+ * read-only, and that folder. Every call blocks.
+ *
+ * <p>Most layers mean the same above any others, and tar unpacks those. The rest leave out a folder's own entry, write through a link of a lower
+ * layer, or link to a file there. umoci applies such a layer to the overlay of those below.
+ *
+ * @param made an empty folder, in which {@link ImageStore#LAYERS_FILES} is made
+ * @param work another
+ */
+record Unpacker(Tool tool, Path archive, Path made, Path work) {
+    private static final Duration WORK_TIME = Duration.ofMinutes(10);
+
+    /** tar runs under this id, so what belongs to it afterwards had no entry in the archive. */
+    private static final long IMPLIED = 4_294_967_293L;
+
+    private static final String NEEDS_OTHERS = "needs the others";
+    private static final String WRONG_DIGEST = "wrong digest";
+
+    private static final List<String> RIGHTS =
+            List.of("chown", "dac_override", "fowner", "fsetid", "mknod", "setfcap", "setuid", "setgid", "setpcap");
+
+    private static final String JAIL = """
+            bwrap --die-with-parent --new-session --unshare-pid --unshare-net --unshare-ipc --unshare-uts
+            --clearenv --setenv PATH /usr/local/bin:/usr/bin:/bin --chdir /
+            --ro-bind /usr /usr --ro-bind-try /bin /bin --ro-bind-try /lib /lib --ro-bind-try /lib64 /lib64
+            --cap-drop ALL
+            """;
+
+    /** The kernel lets nobody write a file whose owner or group the container lacks. */
+    private static final String LOWER_IDS = "-uid +%1$d -exec chown -h %2$d {} + , -gid +%1$d -exec chgrp -h %2$d {} +"
+            .formatted(IdRange.SIZE - 1, Image.NOBODY);
+
+    private static final String CHECK = """
+            sum=$(openssl dgst -sha256 -r /archive) || exit
+            [ "$sum" = "$0 */archive" ] || { echo %s; exit; }
+            """.formatted(WRONG_DIGEST);
+
+    private static final String ALONE = CHECK + """
+            rights=-all,+chown,+dac_override,+fowner,+fsetid,+mknod,+setfcap
+            said=$({
+              setpriv --reuid=%1$d --regid=%1$d --clear-groups --inh-caps=$rights --ambient-caps=$rights \\
+                tar --extract --file=/archive --use-compress-program='zstd -cf' --directory=/layer --warning=none \\
+                --same-owner --numeric-owner --same-permissions --delay-directory-restore --xattrs \\
+                --xattrs-include='user.*' --xattrs-include=security.capability --xattrs-include='system.posix_acl_*'
+              echo "status $?"
+            } 2>&1 | tail -c 4096)
+            case $said in
+              *"status 0") ;;
+              *"No space left on device"* | *"Wrote only"*) echo no space left on device >&2; exit 1 ;;
+              *) echo %2$s; exit ;;
+            esac
+            find /layer -mindepth 1 \\( -uid %1$d -o -path /layer/.wh..wh..opq -o -name '.wh.*' \\
+                \\( ! -type f -o -name .wh. -o -name .wh.. -o -name .wh... \\) \\) -fprint /work/odd -quit \\
+              , -name '.wh.*' -fprintf /work/whiteouts '%%P\\0' , %3$s || exit
+            if [ -s /work/odd ]; then echo %2$s; else du -sB1 /layer; fi
+            """.formatted(IMPLIED, NEEDS_OTHERS, LOWER_IDS);
+
+    /** Older releases of umoci read no zstd. */
+    private static final String DECOMPRESS =
+            CHECK + "zstd -dcf </archive >/work/plain && openssl dgst -sha256 -r /work/plain";
+
+    /** Folders that a layer leaves out, and that none below has, get their mode from the umask. */
+    private static final String APPLY =
+            "umask 022; umoci --log=error raw unpack --image /work/view:" + Layouts.TAG + " /layer";
+
+    private static final String FINISH = "find /layer " + LOWER_IDS + " && du -sB1 /layer";
+
+    /** The archive is not the one that the manifest names. */
+    static final class WrongDigest extends IOException {
+        private static final long serialVersionUID = 1;
+
+        WrongDigest(String digest) {
+            super("its layer sha256:%.12s does not match its digest".formatted(digest));
+        }
+    }
+
+    /** Returns the layer's size, or nothing if it needs those below it. */
+    OptionalLong alone(String digest, Tool.Watch watch) throws IOException {
+        Path files = Files.createDirectory(made.resolve(ImageStore.LAYERS_FILES));
+        String said = jailed(ALONE, digest, files, watch);
+        Path whiteouts = work.resolve("whiteouts");
+        if (said.equals(NEEDS_OTHERS) || Files.size(whiteouts) > Whiteouts.MOST_LIST_BYTES) {
+            return OptionalLong.empty();
+        }
+        Whiteouts.convert(files, whiteouts);
+        return OptionalLong.of(Disk.total(said));
+    }
+
+    /** Returns the layer's size. */
+    long above(Layers below, String digest, Tool.Watch watch) throws IOException {
+        Path files = Files.createDirectory(made.resolve(ImageStore.LAYERS_FILES));
+        String plain = Layouts.hexOf(
+                "sha256:" + jailed(DECOMPRESS, digest, files, watch).split(" ", 2)[0]);
+        byte[] config = Json.encode(
+                Map.of("os", "linux", "rootfs", Map.of("type", "layers", "diff_ids", List.of("sha256:" + plain))));
+        Layouts.view(
+                work.resolve("view"),
+                Layouts.write(work.resolve("config"), config),
+                List.of(new Layouts.Blob(work.resolve("plain"), plain)));
+        // Not in the folder that the jail can write.
+        Path overlays = Files.createDirectory(made.resolve("overlay"));
+        var _ = below.change(files, overlays, root -> jailed(APPLY, digest, root, watch));
+        Files.move(overlays, work.resolve("overlay"));
+        return Disk.total(jailed(FINISH, digest, files, watch));
+    }
+
+    private String jailed(String script, String digest, Path layer, Tool.Watch watch) throws IOException {
+        var command = new ArrayList<>(List.of(JAIL.strip().split("\\s+")));
+        RIGHTS.forEach(right -> command.addAll(List.of("--cap-add", "cap_" + right)));
+        command.addAll(List.of("--ro-bind", archive.toString(), "/archive"));
+        command.addAll(List.of("--bind", layer.toString(), "/layer", "--bind", work.toString(), "/work"));
+        command.addAll(List.of("--remount-ro", "/", "sh", "-c", script, digest));
+        String said = new String(tool.run(command, "", WORK_TIME, watch), UTF_8).strip();
+        if (said.equals(WRONG_DIGEST)) {
+            throw new WrongDigest(digest);
+        }
+        return said;
+    }
+}

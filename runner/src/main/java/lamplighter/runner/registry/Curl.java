@@ -1,0 +1,103 @@
+package lamplighter.runner.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.runner.tools.Tool;
+
+/**
+ * Makes one request for an endpoint, with its certificates. So TLS and every byte are in a process whose share of the machine can be set,
+ * and not in the guard. curl follows redirects, and sends no login along to another server.
+ *
+ * @param work a folder for small files
+ */
+record Curl(Tool tool, SettingsFiles files, Path work) {
+    static final Duration CONNECT_TIME = Duration.ofSeconds(20);
+
+    static final int TIMED_OUT = 28;
+    static final int TLS_FAILED = 35;
+    static final int CANNOT_RESUME = 33;
+    private static final int CANNOT_WRITE = 23;
+
+    private static final Duration MOST_TIME = Duration.ofHours(1);
+
+    /** Its options come on its input, where no other user sees a password. */
+    private static final List<String> COMMAND = List.of("curl", "--disable", "--config", "-");
+
+    /** The reply's head is on the standard output. */
+    private static final String USUAL = """
+            silent
+            globoff
+            location
+            max-redirs = 10
+            connect-timeout = %d
+            user-agent = lamplighter
+            dump-header = "-"
+            """.formatted(CONNECT_TIME.toSeconds());
+
+    record Option(String name, String value) {
+        static Option header(String name, String value) {
+            return new Option("header", name + ": " + value);
+        }
+
+        /** A registry chooses some values, and must not add an option or a header by one. */
+        private String line() throws IOException {
+            if (value.chars().anyMatch(Character::isISOControl)) {
+                throw new IOException("a token, a password or an address for its registry has a control character");
+            }
+            return value.isEmpty() ? name : name + " = \"" + value.replaceAll("[\\\\\"]", "\\\\$0") + "\"";
+        }
+    }
+
+    Reply request(Endpoint endpoint, String url, List<Option> own, Path body, Tool.Watch watch) throws IOException {
+        var options = new ArrayList<>(own);
+        options.add(new Option("url", url));
+        options.add(new Option("output", body.toString()));
+        options.add(new Option(
+                "write-out", "\\n" + Reply.LAST_LINE + "%{exitcode} %{response_code} %{num_redirects} %{errormsg}"));
+        // A registry may send its layers from a plain server, since their digests protect them.
+        options.add(new Option("proto", "=https,http"));
+        if (endpoint.isOnLoopback()) {
+            options.add(new Option("insecure", ""));
+            options.add(new Option("noproxy", endpoint.host().replaceFirst(":.*", "")));
+        }
+        options.addAll(certificates(endpoint.host()));
+        var input = new StringBuilder(USUAL);
+        for (Option option : options) {
+            input.append(option.line()).append('\n');
+        }
+        String output = new String(tool.runWhateverItsStatus(COMMAND, input.toString(), MOST_TIME, watch), UTF_8);
+        if (!output.contains(Reply.LAST_LINE)) {
+            throw new IOException("curl made no request; it must be of version 7.75 or later");
+        }
+        Reply reply = Reply.parse(output);
+        if (reply.exit() == CANNOT_WRITE) {
+            throw new IOException("curl could not write: no space left on device");
+        }
+        return reply;
+    }
+
+    private List<Option> certificates(String host) throws IOException {
+        var options = new ArrayList<Option>();
+        var authorities = new StringBuilder();
+        for (Path authority : files.certificates(host, ".crt")) {
+            authorities.append(Files.readString(authority)).append('\n');
+        }
+        if (!authorities.isEmpty()) {
+            Path bundle = Files.writeString(Files.createTempFile(work, "", ".crt"), authorities);
+            options.add(new Option("cacert", bundle.toString()));
+            options.add(new Option("capath", files.etc().resolve("ssl/certs").toString()));
+        }
+        files.certificates(host, ".cert").stream().findFirst().ifPresent(own -> {
+            // To curl, a colon in this one path begins a password.
+            options.add(new Option("cert", own.toString().replace(":", "\\:")));
+            options.add(new Option("key", own.toString().replaceFirst("cert$", "key")));
+        });
+        return options;
+    }
+}

@@ -1,0 +1,74 @@
+package lamplighter.runner.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import lamplighter.runner.registry.Curl.Option;
+import lamplighter.runner.tools.Tool;
+
+/** Answers a registry that asks who is there: with the box's password, or with a token from the service that the registry names. */
+record Logins(Credentials credentials, Curl curl) {
+    private static final int MOST_TOKEN_CHARS = 32 << 10;
+
+    /** The value for {@code Authorization}, or empty if the box has none to give. Blocks. */
+    Optional<String> answer(Endpoint endpoint, String challenge, Duration patience, Tool.Watch watch)
+            throws IOException {
+        Credentials.Login login = credentials.of(endpoint).orElse(null);
+        if (!challenge.regionMatches(true, 0, "Bearer", 0, "Bearer".length())) {
+            return login instanceof Credentials.Password(String basic)
+                    ? Optional.of("Basic " + basic)
+                    : Optional.empty();
+        }
+        String realm = parameter(challenge, "realm");
+        if (!realm.startsWith("https://") && !(realm.startsWith("http://") && endpoint.isOnLoopback())) {
+            throw new IOException("its registry asks for a login at an address without TLS");
+        }
+        String service = parameter(challenge, "service");
+        String query = "scope=" + encoded("repository:" + endpoint.repository() + ":pull")
+                + (service.isEmpty() ? "" : "&service=" + encoded(service));
+        var options = new ArrayList<Option>();
+        String url = realm + (realm.contains("?") ? "&" : "?") + query;
+        switch (login) {
+            case Credentials.Password(String basic) -> options.add(Option.header("Authorization", "Basic " + basic));
+            case Credentials.RefreshToken(String token) -> {
+                url = realm;
+                options.add(new Option(
+                        "data-raw",
+                        query + "&grant_type=refresh_token&client_id=lamplighter&refresh_token=" + encoded(token)));
+            }
+            case null -> {}
+        }
+        Path body = Files.createTempFile(curl.work(), "", ".json");
+        var transfer = Transfer.ofDocument(body, patience);
+        Reply reply = curl.request(endpoint, url, options, body, transfer.watch(watch));
+        if (!reply.isWhole()) {
+            throw new Refusal("its registry's login", reply, body);
+        }
+        JsonNode json = Refusal.smallJson(body);
+        String token = json.path(json.path("token").asText().isEmpty() ? "access_token" : "token")
+                .asText();
+        if (token.isEmpty() || token.length() > MOST_TOKEN_CHARS) {
+            throw new IOException("its registry's login gave no usable token");
+        }
+        return Optional.of("Bearer " + token);
+    }
+
+    private static String parameter(String challenge, String name) {
+        Matcher value = Pattern.compile("(?i)[ ,]" + name + "=(?:\"([^\"]*)\"|([^ ,]*))")
+                .matcher(challenge);
+        return !value.find() ? "" : value.group(1) != null ? value.group(1) : value.group(2);
+    }
+
+    private static String encoded(String text) {
+        return URLEncoder.encode(text, UTF_8);
+    }
+}

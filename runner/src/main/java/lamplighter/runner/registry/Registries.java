@@ -1,0 +1,50 @@
+package lamplighter.runner.registry;
+
+import com.google.common.cache.CacheBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import lamplighter.runner.tools.Tool;
+
+/** What the box remembers of registries between fetches. It is little, and soon forgotten. For any thread. */
+public final class Registries {
+    /** No registry is left alone for longer, whatever it asks for. */
+    static final Duration MEMORY = Duration.ofMinutes(10);
+
+    final SettingsFiles files;
+
+    /** Values of {@code Authorization}. A token that has expired is refused, and then replaced. */
+    final Map<Endpoint, String> logins = memory(128);
+
+    /** Hosts on loopback that speak no TLS. */
+    final Map<String, Boolean> plain = memory(128);
+
+    /** Until which {@link System#nanoTime} a registry wants no requests of a kind. Some ration only manifests. */
+    final Map<Ration, Long> rationedUntil = memory(1024);
+
+    record Ration(String host, boolean ofBlobs) {}
+
+    public Registries(SettingsFiles files) {
+        this.files = files;
+    }
+
+    /**
+     * Blocks.
+     *
+     * @param name of an image, with no tag or digest
+     * @param work a folder for small files, which the caller removes
+     * @param patience for how long a request may bring nothing new
+     */
+    public Repository open(String name, Tool tool, Path work, Duration patience) throws IOException {
+        return new Repository(this, Scopes.fullName(name), new Curl(tool, files, work), patience);
+    }
+
+    private static <K, V> Map<K, V> memory(int most) {
+        return CacheBuilder.newBuilder()
+                .maximumSize(most)
+                .expireAfterWrite(MEMORY)
+                .<K, V>build()
+                .asMap();
+    }
+}

@@ -1,0 +1,200 @@
+package lamplighter.runner.registry;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import lamplighter.runner.registry.Curl.Option;
+import lamplighter.runner.tools.Tool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the parts of one image, from its mirrors or else its registry. The caller checks their digests. Every call blocks, and several may run at once.
+ *
+ * <p>A request is made again if its connection was cut, or if the registry asks for time. Any other failure is final, so that the app can be
+ * tried on a box that has its image.
+ */
+public final class Repository {
+    private static final String MANIFEST_TYPES = String.join(
+            ", ",
+            "application/vnd.oci.image.index.v1+json",
+            "application/vnd.oci.image.manifest.v1+json",
+            "application/vnd.docker.distribution.manifest.list.v2+json",
+            "application/vnd.docker.distribution.manifest.v2+json");
+
+    private static final int UNAUTHORIZED = 401;
+    private static final int NOTHING_LEFT = 416;
+    private static final int TOO_MANY_REQUESTS = 429;
+    private static final Duration LEAST_RATION_PAUSE = Duration.ofSeconds(1);
+
+    private final Registries known;
+    private final String name;
+    private final Curl curl;
+    private final Duration patience;
+    private final RegistriesConf conf;
+    private final Logins logins;
+
+    /** It is asked first, so a mirror that is down costs one try for the whole image. */
+    private volatile @Nullable Endpoint lastGood;
+
+    /** The registry is worth another try, after so long. */
+    private static final class Later extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final Duration pause;
+
+        Later(@Nullable String why, Duration pause) {
+            super(why);
+            this.pause = pause;
+        }
+    }
+
+    Repository(Registries known, String name, Curl curl, Duration patience) throws IOException {
+        this.known = known;
+        this.name = name;
+        this.curl = curl;
+        this.patience = patience;
+        conf = new RegistriesConf(known.files);
+        logins = new Logins(new Credentials(known.files, conf.helpers(), curl.tool()), curl);
+    }
+
+    /** @param reference a tag, or {@code sha256:DIGEST} */
+    public void manifest(String reference, Path file, Tool.Watch watch) throws IOException {
+        List<Endpoint> endpoints = conf.endpoints(name, reference.contains(":"));
+        get(endpoints, "manifests/" + reference, Transfer.ofDocument(file, patience), watch);
+    }
+
+    /** Goes on from what the file has, and leaves what has come if it fails. */
+    public void blob(String digest, long size, Path file, Tool.Watch watch) throws IOException {
+        if (Files.notExists(file) || Files.size(file) < size) {
+            get(conf.endpoints(name, true), "blobs/sha256:" + digest, Transfer.ofBlob(file, size, patience), watch);
+        }
+    }
+
+    /** Fails unless the machine's policy on signatures allows that manifest, which has those layers. */
+    public void checkPolicy(String digest, List<String> layers, Tool.Watch watch) throws IOException {
+        new SignaturePolicy(known.files, curl.tool()).check(name, digest, layers, curl.work(), watch);
+    }
+
+    private void get(List<Endpoint> endpoints, String path, Transfer transfer, Tool.Watch watch) throws IOException {
+        var left = new ArrayList<>(endpoints);
+        left.sort(Comparator.comparing(endpoint -> !endpoint.equals(lastGood)));
+        while (true) {
+            Later soonest = null;
+            for (Endpoint endpoint : List.copyOf(left)) {
+                try {
+                    getFrom(endpoint, path, transfer, watch);
+                    lastGood = endpoint;
+                    return;
+                } catch (Later later) {
+                    soonest = soonest == null || later.pause.compareTo(soonest.pause) < 0 ? later : soonest;
+                } catch (Refusal | Unresponsive failure) {
+                    left.remove(endpoint);
+                    if (left.isEmpty()) {
+                        throw failure;
+                    }
+                }
+            }
+            if (soonest != null) {
+                if (soonest.pause.compareTo(transfer.patienceLeft()) >= 0) {
+                    throw new Unresponsive(String.valueOf(soonest.getMessage()));
+                }
+                watch.checkFor(soonest.pause);
+                transfer.spend(soonest.pause);
+            }
+        }
+    }
+
+    private void getFrom(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch) throws IOException {
+        var ration = new Registries.Ration(endpoint.host(), transfer.resumes);
+        Long until = known.rationedUntil.get(ration);
+        if (until != null && until - System.nanoTime() > 0) {
+            throw rationed(Duration.ofNanos(until - System.nanoTime()));
+        }
+        try {
+            Reply reply = requestLoggedIn(endpoint, path, transfer, watch);
+            transfer.measure();
+            if (!reply.isWhole() && reply.status() != NOTHING_LEFT) {
+                throw new Refusal("its registry", reply, transfer.file);
+            }
+        } catch (Transfer.Stalled _) {
+            transfer.spend(Transfer.STALL);
+            throw new Later("its registry keeps falling silent", Duration.ZERO);
+        } catch (Refusal refusal) {
+            Reply reply = refusal.reply;
+            Optional<Duration> asked = reply.status() >= 500 || reply.status() == TOO_MANY_REQUESTS
+                    ? reply.retryAfter()
+                    : Optional.empty();
+            if (asked.isPresent() || reply.status() == TOO_MANY_REQUESTS) {
+                Duration pause = Comparators.max(asked.orElse(transfer.nextPause()), LEAST_RATION_PAUSE);
+                known.rationedUntil.put(
+                        ration,
+                        System.nanoTime()
+                                + Comparators.min(pause, Registries.MEMORY).toNanos());
+                throw rationed(pause);
+            }
+            if (reply.exit() == Curl.TIMED_OUT) {
+                if (!transfer.hasGrown()) {
+                    throw Unresponsive.silentFor(Curl.CONNECT_TIME);
+                }
+                transfer.spend(Curl.CONNECT_TIME);
+            }
+            boolean wasCut = reply.status() / 100 == 2
+                    || (transfer.hasGrown() && (reply.status() == 0 || reply.status() >= 500));
+            throw wasCut ? new Later(refusal.getMessage(), transfer.nextPause()) : refusal;
+        }
+    }
+
+    private static Later rationed(Duration pause) {
+        return new Later(
+                "its registry has had too many requests, and wants none for " + Math.ceilDiv(pause.toMillis(), 1000)
+                        + " s",
+                pause);
+    }
+
+    private Reply requestLoggedIn(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch)
+            throws IOException {
+        Reply reply = request(endpoint, path, transfer, watch);
+        // Another server must not choose where the registry's password goes.
+        if (reply.status() != UNAUTHORIZED || reply.wasRedirected()) {
+            return reply;
+        }
+        Optional<String> login =
+                logins.answer(endpoint, reply.headers().getOrDefault("www-authenticate", ""), patience, watch);
+        if (login.isEmpty()) {
+            return reply;
+        }
+        known.logins.put(endpoint, login.get());
+        return request(endpoint, path, transfer, watch);
+    }
+
+    private Reply request(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch) throws IOException {
+        var options = new ArrayList<Option>();
+        if (transfer.resumes) {
+            options.add(new Option("continue-at", "-"));
+            options.add(new Option("fail", "")); // Or the words of an error would join the file.
+        } else {
+            Files.deleteIfExists(transfer.file);
+            options.add(Option.header("Accept", MANIFEST_TYPES));
+        }
+        String login = known.logins.get(endpoint);
+        if (login != null) {
+            options.add(Option.header("Authorization", login));
+        }
+        boolean hasTls = !known.plain.containsKey(endpoint.host());
+        Reply reply = curl.request(endpoint, endpoint.url(hasTls, path), options, transfer.file, transfer.watch(watch));
+        if (reply.exit() == Curl.TLS_FAILED && hasTls && endpoint.isOnLoopback()) {
+            known.plain.put(endpoint.host(), true);
+            return request(endpoint, path, transfer, watch);
+        }
+        if (reply.exit() == Curl.CANNOT_RESUME && Files.deleteIfExists(transfer.file)) {
+            return request(endpoint, path, transfer, watch);
+        }
+        return reply;
+    }
+}
