@@ -1,0 +1,36 @@
+# Volumes in the agent
+
+## The problem
+
+The [protocol](volume-protocol.md) and the [file system](volume-file-system.md) existed, and no app could use them. The agent had to decide which folders an app has, when
+its volume is opened and closed, and what may leave it meanwhile.
+
+## Where the record and the folders lie
+
+The volume's id, bucket and mark lie in `Versions`, in the app's page. Moves, backups, recovery and deletion already carry that record, so none of them needed to learn of a
+new one. The id is stored before the first opening, and the first mark before the first run. That costs a new volume two writes of the binding, once. After that only a sleep that follows a change writes one.
+
+| where the folders could lie | verdict |
+|---|---|
+| In the volume's record, updated before each run | A deploy that fails would have changed them. One bad `volume=` would break the version that returns, and a failed `volume=off` would take its folders. |
+| The owner writes the image's folders into the key `volume` | A later image's new folder would be ignored, and its data lost in silence. |
+| **In each version: the key, or else all that its images have declared** | A failed deploy changes nothing. A rollback and a fallback copy them from the current version. |
+
+The choice left two windows, in which an app could confirm a write and then run without the folder. A version that was set and has served may not be known to have, so an heir could
+fall back from it. And a deploy serves before its verdict is stored, so an heir could run the old version. A fallback now keeps the current folders, and a deploy that brings a folder
+gets no visitor until its verdict is in the bucket.
+
+## No new phase
+
+A volume is opened in `Reading`. A run counts as gone only once its last save has landed, so `Stopping` covers that. Everything that waits for a run to go, which is a release, an eviction, a deploy
+and a job's result, then waits for the save with no code of its own, and a slot is still `RETIRING` meanwhile. The wait ends after 20 s. What is unsaved then was never confirmed, so a release may drop it.
+
+## The gate
+
+Asking "is everything saved?" before each piece leaves would starve the replies of an app that never stops writing. So each piece takes the count of writes as it arrives, and waits
+for that count only. A clean reply costs two loads from shared memory.
+
+## Failover
+
+The heir loads the volume on its notice. It opens it when its claim lands, beside the beat that tells of the claim, if the claim was made over the very binding of the notice. Otherwise
+the app may have left the slot, and the opening would end a live owner's run. A volume that was opened ahead is used only at that same generation, since any other could mean an owner in between.
