@@ -100,8 +100,9 @@ class Site:
 class Volume:
     """An open and mounted volume with a database in it, which its writers share."""
 
-    def __init__(self, site: Site, name: str) -> None:
-        """Returns once the database is open."""
+    def __init__(self, site: Site, name: str, network: str | None = None) -> None:
+        """Returns once the database is open. The packets of that network namespace wait for saves."""
+        self.network = network
         self.site, self.name, self.handle = site, name, next(site.handles)
         self.news: queue.Queue[tuple[str, dict[str, Any]]] = queue.Queue()
         self.saved, self.saving, self.writing = -1, threading.Condition(), threading.Lock()
@@ -123,6 +124,7 @@ class Volume:
             "Mount",
             handle=self.handle,
             namespace=f"/proc/{os.getpid()}/ns/mnt",
+            network=self.network,
             path=str(root),
             ids={"first": 0, "count": 65536},
             folders=[{"path": "/data"}],

@@ -1,14 +1,18 @@
 package lamplighter.keeper;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
 import lamplighter.keeper.loop.Loop;
+import lamplighter.keeper.packets.PacketGate;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
 import lamplighter.volume.Volume;
@@ -48,6 +52,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private @Nullable Saver saver;
     private ToKeeper.@Nullable Mount nextMount;
     private @Nullable Mounting mounting;
+    private @Nullable PacketGate gate;
     private @Nullable Runnable awaitingRoom;
 
     /** The most that was asked to be saved before the opening, or -1. */
@@ -132,6 +137,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (counters != null) {
             counters.setSaved(0);
         }
+        tellGate();
         tell(new FromKeeper.Opened(handle, volume.mark().sequence()));
         if (wantedEarly >= 0) {
             save(wantedEarly);
@@ -159,6 +165,21 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             mounting = new Mounting(nextMount, loaded, loop, this);
             nextMount = null;
             mounting.start();
+        }
+    }
+
+    @Override
+    public void gate(String network) throws IOException {
+        Optional.ofNullable(gate).ifPresent(PacketGate::close);
+        Progress progress = requireNonNull(loaded).index().tree().progress();
+        gate = new PacketGate(
+                network, loop, Boolean.getBoolean("synced") ? progress::synced : progress::written, this::save);
+        tellGate();
+    }
+
+    private void tellGate() {
+        if (gate != null && saver != null) {
+            gate.saved(saver.volume().saved());
         }
     }
 
@@ -199,6 +220,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             mounting = null;
             loaded.index().tree().forgetAll();
             changed();
+            Optional.ofNullable(gate).ifPresent(PacketGate::unmounted);
         }
     }
 
@@ -228,6 +250,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (saver != null && counters != null) {
             Volume volume = saver.volume();
             counters.setSaved(volume.saved());
+            tellGate();
             tell(new FromKeeper.Saved(handle, volume.saved(), volume.mark().sequence()));
             if (volume.saved() >= closingAt) {
                 end(Cause.CLOSED, "as ordered");
@@ -309,6 +332,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             counters = null;
             Path.of(load.counters()).toFile().delete();
         }
+        Optional.ofNullable(gate).ifPresent(PacketGate::close);
         if (mounting != null) {
             mounting.close();
         }

@@ -28,6 +28,9 @@ final class Mounting implements Backing {
         /** Runs the task once little enough waits to be uploaded, which may be at once. */
         void awaitRoom(Runnable task);
 
+        /** Holds the packets of that network namespace, in place of any earlier run's. */
+        void gate(String network) throws IOException;
+
         void mounted();
 
         void refuse(String reason);
@@ -90,6 +93,9 @@ final class Mounting implements Backing {
             if (hasMore) {
                 host.awaitRoom(() -> loop.execute(() -> proceed(seeding)));
             } else {
+                if (order.network() != null) {
+                    host.gate(order.network());
+                }
                 session = new Session(Path.of(order.namespace()), Path.of(order.path()), order.ids(), loop, tree, this);
                 host.mounted();
             }

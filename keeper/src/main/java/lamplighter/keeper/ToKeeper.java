@@ -30,6 +30,7 @@ public sealed interface ToKeeper {
 
     /**
      * @param namespace a file that stands for the mount namespace, such as {@code /proc/PID/ns/mnt}
+     * @param network the same for the network namespace whose packets are to wait for saves, if there is one
      * @param path an existing folder in that namespace
      * @param user who owns a new folder that the image lacks
      * @param lazy globs for files that hold no reply. {@code *} and {@code ?} match within a name, and {@code **} across names. One with no
@@ -38,6 +39,7 @@ public sealed interface ToKeeper {
     record Mount(
             int handle,
             String namespace,
+            @Nullable String network,
             String path,
             Ids ids,
             List<Folder> folders,

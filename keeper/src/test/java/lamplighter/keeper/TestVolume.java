@@ -92,7 +92,8 @@ final class TestVolume {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        send(new ToKeeper.Mount(handle, sandbox.namespace(), root.toString(), sandbox.ids, folders, user, quota, lazy));
+        send(new ToKeeper.Mount(
+                handle, sandbox.namespace(), null, root.toString(), sandbox.ids, folders, user, quota, lazy));
     }
 
     Path data() {

@@ -42,6 +42,7 @@ public enum SystemCall {
     SENDMSG(46, 211),
     SET_ROBUST_LIST(273, 99),
     SETNS(308, 268),
+    SETSOCKOPT(54, 208),
     SHUTDOWN(48, 210),
     SOCKET(41, 198),
     STATFS(137, 43),
@@ -141,10 +142,19 @@ public enum SystemCall {
             if (errno == EINTR && this != CLOSE) {
                 return call(arguments);
             }
-            var reason = ((MemorySegment) STRERROR.invokeExact(errno)).reinterpret(Integer.MAX_VALUE);
-            throw new Failure(name().toLowerCase(Locale.ROOT) + ": " + reason.getString(0), errno);
+            throw new Failure(name().toLowerCase(Locale.ROOT) + ": " + describe(errno), errno);
         } catch (Failure | RuntimeException | Error e) {
             throw e;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static String describe(int errno) {
+        try {
+            return ((MemorySegment) STRERROR.invokeExact(errno))
+                    .reinterpret(Integer.MAX_VALUE)
+                    .getString(0);
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -44,6 +44,9 @@ import lamplighter.runner.run.VolumeMount;
 
 /** A real guard, keeper and store, with the test in the agent's place. Each container is busybox, and runs the scripts that it is sent. */
 final class VolumeBox implements AutoCloseable {
+    /** The guard's, in the test's own network namespace. */
+    static final String NAME_SERVER = "127.0.0.53";
+
     /** The folder that is every container's image. */
     final Path image;
 
@@ -66,11 +69,16 @@ final class VolumeBox implements AutoCloseable {
         bucket = new BucketPath(cluster);
         String keys =
                 StoredObjects.KEYS.entrySet().stream().map(Object::toString).collect(joining(" "));
-        Path launcher = Files.writeString(
-                dir.resolve("launcher"), """
+        Path launcher = Files.writeString(dir.resolve("launcher"), """
                 #!/bin/sh
+                [ "$1" != guard ] || exec unshare --mount sh -c 'mount --bind %s /etc/resolv.conf && exec "$@"' sh "$0" - "$@"
+                [ "$1" != - ] || shift
                 exec env -i PATH="$PATH" LAMPLIGHTER_BUILD="$LAMPLIGHTER_BUILD" LAMPLIGHTER_AOT="$LAMPLIGHTER_AOT" %s %s "$@" 2>>%s
-                """.formatted(keys, System.getProperty("lamplighter.launcher"), log));
+                """.formatted(
+                        Files.writeString(dir.resolve("resolv.conf"), "nameserver " + NAME_SERVER),
+                        keys,
+                        System.getProperty("lamplighter.launcher"),
+                        log));
         assertThat(launcher.toFile().setExecutable(true)).isTrue();
         var containers = new ContainerSettings(
                 Program.find("runc").orElseThrow(),

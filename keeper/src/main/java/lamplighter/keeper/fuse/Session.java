@@ -81,7 +81,7 @@ public final class Session implements Loop.Source {
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            loop.watch(null);
+            loop.unwatch(this);
             Descriptors.close(device);
         }
     }

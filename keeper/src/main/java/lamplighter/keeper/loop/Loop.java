@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -15,12 +16,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.node.BootClock;
 import lamplighter.node.Descriptors;
 import lamplighter.node.SystemCall;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One volume's thread. It runs the volume's tasks and timers, and serves its device between them. So a volume needs no locks, a save
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Loop implements Scheduler {
     private static final int EFD_NONBLOCK = 04000;
     private static final short POLLIN = 1;
+    private static final long BELL = 16;
+
+    /** A mount, and the packets of its run. */
+    private static final int MOST_SOURCES = 2;
 
     /** Far more than the longest step takes, which is to flatten the largest index. */
     private static final int MOST_LOOKS_AT_ONE_STEP = 30;
@@ -71,8 +76,8 @@ public final class Loop implements Scheduler {
     /** For other threads, under this object's lock. */
     private final Syscalls wakingCalls = new Syscalls();
 
-    /** Two of {@code struct pollfd}, the number one, and room for a number. */
-    private final MemorySegment memory = Arena.ofAuto().allocate(JAVA_LONG, 4);
+    /** The number one, room for a number, and a {@code struct pollfd} for the bell and for each source. */
+    private final MemorySegment memory = Arena.ofAuto().allocate(JAVA_LONG, 3 + MOST_SOURCES);
 
     /** How often another thread has found this one in its present step; negative while it waits for work. */
     private final AtomicInteger looks = new AtomicInteger();
@@ -80,7 +85,7 @@ public final class Loop implements Scheduler {
     private final int bell;
     private final Thread thread;
     private Consumer<Throwable> failed = _ -> {};
-    private @Nullable Source source;
+    private Source[] sources = {};
     private volatile boolean stopped;
 
     public Loop(String name) throws IOException {
@@ -88,10 +93,11 @@ public final class Loop implements Scheduler {
         if (bell < 0) {
             throw new IOException("eventfd failed with error " + -bell);
         }
-        memory.set(JAVA_INT, 0, bell);
-        memory.set(JAVA_SHORT, 4, POLLIN);
-        memory.set(JAVA_SHORT, 12, POLLIN);
-        memory.set(JAVA_LONG, 16, 1);
+        memory.set(JAVA_LONG, 0, 1);
+        memory.set(JAVA_INT, BELL, bell);
+        for (long entry = BELL; entry < memory.byteSize(); entry += Long.BYTES) {
+            memory.set(JAVA_SHORT, entry + 4, POLLIN);
+        }
         thread = Thread.ofPlatform().daemon().name(name).stackSize(STACK_BYTES).unstarted(this::run);
     }
 
@@ -109,8 +115,12 @@ public final class Loop implements Scheduler {
         }
     }
 
-    public void watch(@Nullable Source watched) {
-        source = watched;
+    public void watch(Source source) {
+        sources = ObjectArrays.concat(sources, source);
+    }
+
+    public void unwatch(Source source) {
+        sources = Stream.of(sources).filter(other -> !other.equals(source)).toArray(Source[]::new);
     }
 
     /** Any thread may ask, about once a second. It counts questions, not time, so that a pause is not held against the loop. */
@@ -141,7 +151,7 @@ public final class Loop implements Scheduler {
     /** Under the lock, since a closed bell's number may by now be another volume's device. */
     private synchronized void ring() {
         if (!stopped) {
-            wakingCalls.write(bell, memory.address() + 16, Long.BYTES);
+            wakingCalls.write(bell, memory.address(), Long.BYTES);
         }
     }
 
@@ -188,19 +198,28 @@ public final class Loop implements Scheduler {
     }
 
     private void await(int millis) {
-        Source watched = source;
-        memory.set(JAVA_INT, 8, watched == null ? -1 : watched.descriptor());
+        Source[] watched = sources;
+        for (int i = 0; i < watched.length; i++) {
+            memory.set(JAVA_INT, pollEntry(i), watched[i].descriptor());
+        }
         looks.set(-1);
-        int ready = calls.poll(memory.address(), 2, millis);
+        int ready = calls.poll(memory.address() + BELL, 1 + watched.length, millis);
         looks.set(0);
         if (ready < 0 && ready != -Syscalls.EINTR) {
             throw new IllegalStateException("poll failed with error " + -ready);
         }
-        if (ready > 0 && memory.get(JAVA_SHORT, 6) != 0) {
-            calls.read(bell, memory.address() + 24, Long.BYTES);
+        if (ready > 0 && memory.get(JAVA_SHORT, BELL + 6) != 0) {
+            calls.read(bell, memory.address() + Long.BYTES, Long.BYTES);
         }
-        if (ready > 0 && watched != null && memory.get(JAVA_SHORT, 14) != 0) {
-            watched.ready();
+        // One source may close another, whose number could then be another volume's.
+        for (int i = 0; ready > 0 && i < watched.length && watched == sources; i++) {
+            if (memory.get(JAVA_SHORT, pollEntry(i) + 6) != 0) {
+                watched[i].ready();
+            }
         }
+    }
+
+    private static long pollEntry(int source) {
+        return BELL + (source + 1L) * Long.BYTES;
     }
 }

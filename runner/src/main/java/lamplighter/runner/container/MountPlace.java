@@ -48,6 +48,7 @@ final class MountPlace {
     ToKeeper.Mount open(VolumeMount volume, Image.User user) throws IOException {
         String process = "/proc/" + sandbox.pid();
         String mounts = hold(SystemCall.open(process + "/ns/mnt"));
+        String network = hold(SystemCall.open(process + "/ns/net"));
         try (var bundle = SystemCall.open(process + "/root" + Bundle.FOLDER);
                 var root = SystemCall.open(pathOf(bundle) + "/rootfs")) {
             // Asked after the openings, so that its id had not passed to another process.
@@ -62,6 +63,7 @@ final class MountPlace {
             return new ToKeeper.Mount(
                     volume.handle(),
                     mounts,
+                    network,
                     FOLDER.toString(),
                     new Ids(ids.first(), IdRange.SIZE),
                     folders,

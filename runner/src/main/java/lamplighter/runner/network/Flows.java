@@ -1,9 +1,9 @@
 package lamplighter.runner.network;
 
 import static java.util.Objects.requireNonNull;
-import static lamplighter.runner.linux.Netlink.attribute;
-import static lamplighter.runner.linux.Netlink.attributes;
-import static lamplighter.runner.linux.Netlink.nested;
+import static lamplighter.node.Netlink.attribute;
+import static lamplighter.node.Netlink.attributes;
+import static lamplighter.node.Netlink.nested;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Ints;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import lamplighter.runner.linux.Netlink;
+import lamplighter.node.Netlink;
 import lamplighter.runner.sockets.Redials;
 import lamplighter.runner.sockets.UnsentData.Ends;
 

@@ -1,11 +1,11 @@
 package lamplighter.runner.network;
 
 import static java.util.Comparator.comparingInt;
-import static lamplighter.runner.linux.Netlink.CREATE;
-import static lamplighter.runner.linux.Netlink.attribute;
-import static lamplighter.runner.linux.Netlink.attributes;
-import static lamplighter.runner.linux.Netlink.nested;
-import static lamplighter.runner.linux.Netlink.struct;
+import static lamplighter.node.Netlink.CREATE;
+import static lamplighter.node.Netlink.attribute;
+import static lamplighter.node.Netlink.attributes;
+import static lamplighter.node.Netlink.nested;
+import static lamplighter.node.Netlink.struct;
 
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -17,8 +17,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import lamplighter.node.Netlink;
 import lamplighter.node.SystemCall;
-import lamplighter.runner.linux.Netlink;
 import org.jspecify.annotations.Nullable;
 
 /** The links and routes of the network namespace in which it was opened, through rtnetlink(7). Forking {@code ip} would cost each sandbox more than the rest of its network. */

@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import lamplighter.node.Netlink;
 import lamplighter.node.SystemCall;
-import lamplighter.runner.linux.Netlink;
 import lamplighter.runner.linux.Nftables;
 
 /**

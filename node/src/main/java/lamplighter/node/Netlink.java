@@ -1,4 +1,4 @@
-package lamplighter.runner.linux;
+package lamplighter.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static lamplighter.node.SystemCall.O_CLOEXEC;
@@ -10,11 +10,12 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import lamplighter.node.SystemCall;
 
 /** A socket of netlink(7), to the network namespace in which it was opened. Any thread may ask, and waits for the answer. */
 public final class Netlink implements AutoCloseable {
@@ -23,9 +24,16 @@ public final class Netlink implements AutoCloseable {
     public static final int CREATE = 0x400;
     public static final int DUMP = 0x300;
 
-    private static final Libc STRERROR = new Libc("strerror");
     private static final int AF_NETLINK = 16;
-    private static final int REQUEST_AND_ACK = 5;
+    private static final int SOCK_NONBLOCK = 04000;
+    private static final int REQUEST = 1;
+    private static final int ACK = 4;
+    private static final int BATCH_BEGIN = 16;
+    private static final int BATCH_END = 17;
+
+    /** {@code struct nfgenmsg}, for the subsystem of nftables. */
+    private static final byte[] OF_TABLES = {0, 0, 0, 10};
+
     private static final int NLMSG_ERROR = 2;
     private static final int NLMSG_DONE = 3;
     private static final int HEADER_BYTES = 16;
@@ -46,7 +54,7 @@ public final class Netlink implements AutoCloseable {
         private final int errno;
 
         private Refusal(int errno) {
-            super(STRERROR.callForText(errno));
+            super(SystemCall.describe(errno));
             this.errno = errno;
         }
 
@@ -56,8 +64,50 @@ public final class Netlink implements AutoCloseable {
         }
     }
 
+    /** One request. */
+    public static final class Order {
+        private final int type;
+        private final int flags;
+        private final byte[] body;
+
+        public Order(int type, int flags, byte[]... parts) {
+            this.type = type;
+            this.flags = flags;
+            body = Bytes.concat(parts);
+        }
+
+        /** The kernel answers it only with a refusal, unless its flags ask for more. */
+        public void writeTo(ByteBuffer bytes, int sequence) {
+            bytes.putInt(HEADER_BYTES + body.length).putShort((short) type).putShort((short) (flags | REQUEST));
+            bytes.putInt(sequence).putInt(0).put(body);
+        }
+    }
+
     public Netlink(int family) throws IOException {
-        socket = SystemCall.SOCKET.descriptor(AF_NETLINK, SOCK_DGRAM | O_CLOEXEC, family);
+        this(family, 0);
+    }
+
+    private Netlink(int family, int flags) throws IOException {
+        socket = SystemCall.SOCKET.descriptor(AF_NETLINK, SOCK_DGRAM | O_CLOEXEC | flags, family);
+    }
+
+    /** For one whose owner also reads the kernel's notices from its {@link #descriptor}. A request skips those that are waiting. */
+    public static Netlink nonBlocking(int family) throws IOException {
+        return new Netlink(family, SOCK_NONBLOCK);
+    }
+
+    public int descriptor() {
+        return socket.number();
+    }
+
+    /** Has nftables carry out all of them or none. */
+    public void orderTables(List<Order> orders) throws IOException {
+        var batch = new ArrayList<>(orders);
+        Order last = batch.removeLast();
+        batch.add(new Order(last.type, last.flags | ACK, last.body));
+        batch.addFirst(new Order(BATCH_BEGIN, 0, OF_TABLES));
+        batch.add(new Order(BATCH_END, 0, OF_TABLES));
+        exchange(batch, _ -> {});
     }
 
     public void order(int type, int flags, byte[]... parts) throws IOException {
@@ -65,14 +115,16 @@ public final class Netlink implements AutoCloseable {
     }
 
     /** @param answers gets the body of each, which is valid only during that call */
-    public synchronized void ask(int type, int flags, Consumer<ByteBuffer> answers, byte[]... parts)
-            throws IOException {
-        byte[] body = Bytes.concat(parts);
+    public void ask(int type, int flags, Consumer<ByteBuffer> answers, byte[]... parts) throws IOException {
+        exchange(List.of(new Order(type, flags | ACK, parts)), answers);
+    }
+
+    private synchronized void exchange(List<Order> orders, Consumer<ByteBuffer> answers) throws IOException {
         try (var arena = Arena.ofConfined()) {
             MemorySegment memory = arena.allocate(MOST_BYTES, Integer.BYTES);
             ByteBuffer bytes = memory.asByteBuffer().order(ByteOrder.nativeOrder());
-            bytes.putInt(HEADER_BYTES + body.length).putShort((short) type).putShort((short) (flags | REQUEST_AND_ACK));
-            bytes.putInt(++sequence).putInt(0).put(body);
+            sequence++;
+            orders.forEach(order -> order.writeTo(bytes, sequence));
             SystemCall.WRITE.call(socket.number(), memory, bytes.position());
             while (true) {
                 long length = SystemCall.READ.call(socket.number(), memory, MOST_BYTES);
