@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Json;
@@ -31,6 +32,8 @@ final class TestVolume {
     private final Machine machine;
     private final BlockingQueue<FromKeeper> news = new LinkedBlockingQueue<>();
     private volatile FromKeeper.Ended ended;
+    private final CompletableFuture<Void> paused = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> pause;
     private Counters counters;
 
     TestVolume(Machine machine, int handle) {
@@ -41,6 +44,10 @@ final class TestVolume {
     }
 
     void hear(FromKeeper said) {
+        if (said instanceof FromKeeper.Status && pause != null) {
+            paused.complete(null);
+            pause.join();
+        }
         news.add(Json.decode(Json.encode(said), FromKeeper.class).orElseThrow());
         if (said instanceof FromKeeper.Ended end) {
             ended = end;
@@ -132,6 +139,13 @@ final class TestVolume {
     FromKeeper.Status status() {
         send(new ToKeeper.Ask(handle));
         return next(FromKeeper.Status.class);
+    }
+
+    /** Once, and only with a keeper in this JVM: holds up the volume's thread. */
+    void pauseUntil(CompletableFuture<Void> resume) {
+        pause = resume;
+        send(new ToKeeper.Ask(handle));
+        Machine.await("it is paused", paused::isDone);
     }
 
     /** Also waits for the last save. */

@@ -23,13 +23,17 @@ final class Replies {
     private static final int READDIRPLUS_AUTO = 1 << 14;
     private static final int PARALLEL_DIROPS = 1 << 18;
     private static final int CACHE_SYMLINKS = 1 << 23;
+    private static final int INIT_EXT = 1 << 30;
+
+    /** Of the second word of flags. */
+    private static final int DIRECT_IO_ALLOW_MMAP = 1 << 4;
+
     private static final short MOST_IN_BACKGROUND = 32;
 
     private static final long FOR_EVER_SECONDS = 1L << 30;
     private static final int BLOCK = 4096;
     private static final int ENTRY_BYTES = 128;
     private static final int DIRENT_BYTES = 24;
-    private static final int KEEP_CACHE = 2;
     private static final byte[] ZEROS = new byte[ENTRY_BYTES];
 
     private final Tree tree;
@@ -41,11 +45,18 @@ final class Replies {
     }
 
     /** {@code fuse_init_out} */
-    void init(ByteBuffer out, int offeredFlags) {
+    void init(ByteBuffer out, int offeredFlags, int moreOffered) {
+        if ((offeredFlags & INIT_EXT) == 0 || (moreOffered & DIRECT_IO_ALLOW_MMAP) == 0) {
+            throw new IllegalStateException("volumes need Linux 6.6 or later");
+        }
         int wanted = ASYNC_READ | BIG_WRITES | DO_READDIRPLUS | READDIRPLUS_AUTO | PARALLEL_DIROPS | CACHE_SYMLINKS;
-        out.putInt(MAJOR).putInt(MINOR).putInt(Buffer.MOST_DATA).putInt(wanted & offeredFlags);
+        out.putInt(MAJOR).putInt(MINOR).putInt(Buffer.MOST_DATA).putInt(wanted & offeredFlags | INIT_EXT);
         out.putShort(MOST_IN_BACKGROUND).putShort(MOST_IN_BACKGROUND);
-        out.putInt(Buffer.MOST_DATA).putInt(1).put(ZEROS, 0, 36);
+        out.putInt(Buffer.MOST_DATA)
+                .putInt(1)
+                .putInt(0)
+                .putInt(DIRECT_IO_ALLOW_MMAP)
+                .put(ZEROS, 0, 28);
     }
 
     /** {@code fuse_entry_out}. The kernel caches an absence too. */
@@ -58,12 +69,6 @@ final class Replies {
             tree.remember(inode);
             attr(out, inode);
         }
-    }
-
-    /** {@code fuse_entry_out} and {@code fuse_open_out}, for {@code O_TMPFILE}. */
-    void nameless(ByteBuffer out, Inode inode) {
-        entry(out, inode);
-        out.putLong(0).putInt(KEEP_CACHE).putInt(0);
     }
 
     /** {@code fuse_attr_out} */

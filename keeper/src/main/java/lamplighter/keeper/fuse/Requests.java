@@ -7,6 +7,7 @@ import static lamplighter.volume.tree.Errno.ENOSYS;
 import static lamplighter.volume.tree.Errno.ENOTDIR;
 import static lamplighter.volume.tree.Errno.EOPNOTSUPP;
 
+import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
 import lamplighter.volume.tree.Attributes;
 import lamplighter.volume.tree.Folder;
@@ -38,12 +39,15 @@ final class Requests {
     private static final int RMDIR = 11;
     private static final int RENAME = 12;
     private static final int LINK = 13;
+    private static final int OPEN = 14;
     private static final int WRITE = 16;
     private static final int STATFS = 17;
+    private static final int RELEASE = 18;
     private static final int FSYNC = 20;
     private static final int INIT = 26;
     private static final int READDIR = 28;
     private static final int FSYNCDIR = 30;
+    private static final int CREATE = 35;
     private static final int FALLOCATE = 43;
     private static final int READDIRPLUS = 44;
     private static final int RENAME2 = 45;
@@ -58,6 +62,8 @@ final class Requests {
     private static final int ATIME_NOW = 1 << 7;
     private static final int MTIME_NOW = 1 << 8;
     private static final int WRITE_CACHE = 1;
+    private static final int KILL_SUIDGID = 4;
+    private static final int READ_LOCKOWNER = 2;
     private static final int KEEP_SIZE = 1;
     private static final int PUNCH_HOLE = 2;
     private static final int ZERO_RANGE = 0x10;
@@ -68,6 +74,7 @@ final class Requests {
     private final Tree tree;
     private final Ids ids;
     private final Replies replies;
+    private final Opens opens = new Opens();
 
     Requests(Tree tree, Ids ids) {
         this.tree = tree;
@@ -97,7 +104,7 @@ final class Requests {
     /** Appends the reply's body, if it has one. */
     void answer(ByteBuffer in, ByteBuffer out) throws Refusal {
         switch (operation(in)) {
-            case INIT -> replies.init(out, in.getInt(BODY + 12));
+            case INIT -> replies.init(out, in.getInt(BODY + 12), in.limit() > BODY + 16 ? in.getInt(BODY + 16) : 0);
             case LOOKUP -> {
                 String name = text(in, BODY);
                 Refusal.when(name.length() > Tree.LONGEST_NAME, ENAMETOOLONG);
@@ -119,7 +126,10 @@ final class Requests {
             case MKNOD -> replies.entry(out, tree.create(folder(in), text(in, BODY + 16), mode(in), creator(in)));
             case MKDIR ->
                 replies.entry(out, tree.create(folder(in), text(in, BODY + 8), mode(in) | Inode.FOLDER, creator(in)));
-            case TMPFILE -> replies.nameless(out, tree.createNameless(folder(in), in.getInt(BODY + 4), creator(in)));
+            case CREATE ->
+                opened(in, out, (RegularFile)
+                        tree.create(folder(in), text(in, BODY + 16), in.getInt(BODY + 4) & 0xffff, creator(in)));
+            case TMPFILE -> opened(in, out, tree.createNameless(folder(in), in.getInt(BODY + 4), creator(in)));
             case LINK -> {
                 Inode linked = tree.inode(in.getLong(BODY));
                 tree.link(folder(in), text(in, BODY + 8), linked);
@@ -128,11 +138,9 @@ final class Requests {
             case UNLINK, RMDIR -> tree.unlink(folder(in), text(in, BODY), operation(in) == RMDIR);
             case RENAME -> rename(in, BODY + 8, 0);
             case RENAME2 -> rename(in, BODY + 16, in.getInt(BODY + 8));
-            case WRITE -> {
-                int size = in.getInt(BODY + 16);
-                tree.data().write(file(in), in.getLong(BODY + 8), in.slice(BODY + 40, size), isMapped(in));
-                out.putInt(size).putInt(0);
-            }
+            case OPEN -> opens.open(file(in), in.getInt(BODY), out);
+            case RELEASE -> opens.release(file(in), in.getInt(BODY + 8));
+            case WRITE -> out.putInt(write(in)).putInt(0);
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
             case FSYNC, FSYNCDIR -> tree.progress().sync(inode(in));
             case STATFS -> replies.statistics(out);
@@ -140,16 +148,50 @@ final class Requests {
                 out.limit(out.position() + Math.min(in.getInt(BODY + 16), out.remaining()));
                 replies.listing(out, folder(in), in.getLong(BODY + 8), operation(in) == READDIRPLUS);
             }
-            // The kernel asks once, and then does without: open, close, create, extended attributes, poll and ioctl.
+            // The kernel asks once, and then does without: flush, opening of folders, extended attributes, poll and
+            // ioctl.
             // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);
         }
     }
 
-    /**
-     * Cuts a write that lacks space down to what it overwrites, as a disk would. The kernel has already copied it into its cache, and
-     * leaves it there after a refusal, so the app would read bytes that the volume never had.
-     */
+    private void opened(ByteBuffer in, ByteBuffer out, RegularFile file) {
+        replies.entry(out, file);
+        opens.open(file, in.getInt(BODY), out);
+    }
+
+    private int write(ByteBuffer in) throws Refusal {
+        RegularFile file = file(in);
+        long offset = in.getLong(BODY + 8);
+        int size = in.getInt(BODY + 16);
+        if (isMapped(in)) {
+            for (Range<Long> part : opens.unshielded(file, offset, offset + size)) {
+                long from = part.lowerEndpoint();
+                ByteBuffer bytes = in.slice(BODY + 40 + (int) (from - offset), (int) (part.upperEndpoint() - from));
+                tree.data().write(file, from, bytes, true);
+            }
+            return size;
+        }
+        tree.data().write(file, offset, in.slice(BODY + 40, size), false);
+        opens.written(file, in.getLong(BODY), offset, offset + size);
+        // The kernel leaves this to the server in direct I/O.
+        int kept = file.mode() & ~04000 & ((file.mode() & 010) == 0 ? ~0 : ~02000);
+        if ((in.getInt(BODY + 20) & KILL_SUIDGID) != 0 && kept != file.mode()) {
+            tree.set(file, new Attributes(kept, null, null, null, null, null));
+        }
+        return size;
+    }
+
+    /** The file of a read that is being answered. Only a direct read names a lock's owner. */
+    RegularFile fileToRead(ByteBuffer in) throws Refusal {
+        RegularFile file = file(in);
+        if ((in.getInt(BODY + 20) & READ_LOCKOWNER) == 0) {
+            opens.cached(file, in.getLong(BODY + 8), in.getLong(BODY + 8) + in.getInt(BODY + 16));
+        }
+        return file;
+    }
+
+    /** Cuts a write that lacks space down to what it overwrites, as a disk would. */
     void shorten(ByteBuffer in) throws Refusal {
         if (operation(in) == WRITE && !isMapped(in)) {
             int length = tree.data().untilHole(file(in), in.getLong(BODY + 8), in.getInt(BODY + 16));
@@ -163,7 +205,7 @@ final class Requests {
         return (write.getInt(BODY + 20) & WRITE_CACHE) != 0;
     }
 
-    RegularFile file(ByteBuffer in) throws Refusal {
+    private RegularFile file(ByteBuffer in) throws Refusal {
         if (inode(in) instanceof RegularFile file) {
             return file;
         }

@@ -166,7 +166,7 @@ public final class Session implements Loop.Source {
 
     /** False if the reply will be sent later. */
     private boolean read(ByteBuffer in, ByteBuffer out) throws Refusal {
-        RegularFile file = requests.file(in);
+        RegularFile file = requests.fileToRead(in);
         long unique = Requests.unique(in);
         long offset = in.getLong(Requests.BODY + 8);
         ByteBuffer data = out.slice(HEADER, in.getInt(Requests.BODY + 16));

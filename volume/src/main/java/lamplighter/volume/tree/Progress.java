@@ -8,9 +8,6 @@ import java.util.List;
  * urgency, so an exception here can cost only the newest of its own kind, and never reorders any.
  */
 public final class Progress {
-    private static final String SHARED_MEMORY = "-shm";
-    private static final String LOG = "-wal";
-
     private List<Glob> lazy = List.of();
     private long due;
     private long written;
@@ -76,18 +73,15 @@ public final class Progress {
         if (entry == null) {
             return Urgency.HOLDING;
         }
-        if (inode instanceof RegularFile file && isScratch(entry, file)) {
+        if (inode instanceof RegularFile file && isScratch(file)) {
             return Urgency.SCRATCH;
         }
         return isLazy(entry) ? Urgency.LAZY : Urgency.HOLDING;
     }
 
     /** A mere read of a database in WAL mode makes and deletes both of these. */
-    private static boolean isScratch(Entry entry, RegularFile file) {
-        String name = entry.name;
-        return (name.endsWith(SHARED_MEMORY) || (name.endsWith(LOG) && file.size == 0))
-                && entry.folder.child(name.substring(0, name.lastIndexOf('-'))) instanceof RegularFile beside
-                && beside.isDatabase;
+    private static boolean isScratch(RegularFile file) {
+        return file.isBesideDatabase("-shm") || (file.size == 0 && file.isBesideDatabase("-wal"));
     }
 
     private boolean isLazy(Entry entry) {

@@ -13,6 +13,20 @@ public final class RegularFile extends Inode {
         super(mode);
     }
 
+    /** Whether it is a SQLite database, or one of the files that SQLite keeps beside one. */
+    public boolean isOfSqlite() {
+        return isDatabase || isBesideDatabase("-wal") || isBesideDatabase("-shm") || isBesideDatabase("-journal");
+    }
+
+    /** Whether its name is that of a database in its folder, and then that suffix. */
+    boolean isBesideDatabase(String suffix) {
+        return entry != null
+                && entry.name.endsWith(suffix)
+                && entry.folder.child(entry.name.substring(0, entry.name.length() - suffix.length()))
+                        instanceof RegularFile beside
+                && beside.isDatabase;
+    }
+
     @Override
     public long size() {
         return size;
