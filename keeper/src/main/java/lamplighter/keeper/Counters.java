@@ -21,7 +21,7 @@ import lamplighter.node.SystemCall;
 
 /**
  * How far a volume's changes have been saved, in memory that the keeper shares with the gates. So output that follows no unsaved write
- * costs a few loads. All count the same changes, and never fall. Each is raised before the app's call returns.
+ * costs a few loads. Both count the same changes, and never fall. Each is raised before the app's call returns.
  *
  * <p>Nothing counts as saved before the volume is opened, nor ever again once it has ended other than by its last save. That holds when the
  * keeper is killed too: an app may take an unreadable file for an empty one, and say so. The volume's thread owns a robust futex here,
@@ -31,16 +31,15 @@ public final class Counters {
     private static final VarHandle LONG = JAVA_LONG.varHandle();
     private static final VarHandle INT = JAVA_INT.varHandle();
     private static final long WRITTEN = 0;
-    private static final long SYNCED = 8;
-    private static final long SAVED = 16;
-    private static final long OWNER = 24;
+    private static final long SAVED = 8;
+    private static final long OWNER = 16;
 
     /** A {@code struct robust_list_head}, and then its one entry. */
-    private static final long LIST = 32;
+    private static final long LIST = 24;
 
     private static final long LIST_BYTES = 24;
     private static final long ENTRY = LIST + LIST_BYTES;
-    private static final int BYTES = 64;
+    private static final int BYTES = 56;
     private static final int FUTEX_OWNER_DIED = 0x4000_0000;
 
     /** They let nothing pass. */
@@ -83,14 +82,9 @@ public final class Counters {
         }
     }
 
-    /** The last change that replies wait for: any but those to lazy files and to SQLite's scratch files. */
+    /** The last change that output waits for: any but those to lazy files and to SQLite's scratch files. */
     public long written() {
         return hasOwnerDied() ? Long.MAX_VALUE : (long) LONG.getVolatile(memory, WRITTEN);
-    }
-
-    /** The last change that packets wait for: {@link #written} at the last {@code fsync} or {@code msync}. */
-    public long synced() {
-        return hasOwnerDied() ? Long.MAX_VALUE : (long) LONG.getVolatile(memory, SYNCED);
     }
 
     /** The last change that is in the bucket. */
@@ -102,9 +96,8 @@ public final class Counters {
         return ((int) INT.getVolatile(memory, OWNER) & FUTEX_OWNER_DIED) != 0;
     }
 
-    void setChanges(long written, long synced) {
+    void setWritten(long written) {
         LONG.setVolatile(memory, WRITTEN, written);
-        LONG.setVolatile(memory, SYNCED, synced);
     }
 
     void setSaved(long saved) {

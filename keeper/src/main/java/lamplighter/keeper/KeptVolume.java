@@ -173,7 +173,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         Optional.ofNullable(gate).ifPresent(PacketGate::close);
         Progress progress = requireNonNull(loaded).index().tree().progress();
         gate = new PacketGate(
-                network, loop, Boolean.getBoolean("synced") ? progress::synced : progress::written, this::save);
+                network, loop, progress::written, this::save);
         tellGate();
     }
 
@@ -261,8 +261,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     @Override
     public void changed() {
         if (loaded != null && counters != null) {
-            Progress progress = loaded.index().tree().progress();
-            counters.setChanges(progress.written(), progress.synced());
+            counters.setWritten(loaded.index().tree().progress().written());
             if (saver != null) {
                 saver.changed();
             }
@@ -326,7 +325,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (counters != null) {
             // Before any call fails: an app may take an unreadable file for an empty one, and say so.
             if (cause != Cause.CLOSED) {
-                counters.setChanges(Long.MAX_VALUE, Long.MAX_VALUE);
+                counters.setWritten(Long.MAX_VALUE);
             }
             counters.release();
             counters = null;

@@ -43,21 +43,18 @@ class GatesTest extends WithMachine {
     }
 
     @Test
-    void packetsWaitOnlyForWhatWasSynced() {
+    void storesIntoAMappingHoldOutputOnceTheyAreSynced() {
         TestVolume volume = machine.open("shop").mount();
-        Counters counters = volume.counters();
-        volume.run("head -c 8192 /dev/zero >a");
-        assertThat(counters.synced()).isZero();
+        volume.run("head -c 8192 /dev/zero >a; sync a .");
+        long before = volume.counters().written();
 
-        for (String synced : List.of(
-                "echo x >b; sync b",
-                "touch c; sync .",
-                "echo x | dd of=d oflag=dsync",
-                "python3 -c \"import mmap; f = open('a', 'r+b'); m = mmap.mmap(f.fileno(), 0); m[0] = 1; m.flush()\"")) {
-            long before = counters.written();
-            volume.run(synced);
-            assertThat(counters.synced()).as(synced).isGreaterThan(before).isEqualTo(counters.written());
-        }
+        Sandbox.Script app = volume.start("""
+                python3 -uc "import mmap, signal; f = open('a', 'r+b'); m = mmap.mmap(f.fileno(), 0); m[0] = 1
+                m.flush(); print('synced'); signal.pause()"
+                """);
+        Machine.await("it has synced", () -> app.printed().equals("synced"));
+
+        assertThat(volume.counters().written()).isGreaterThan(before);
     }
 
     @Test
@@ -70,7 +67,6 @@ class GatesTest extends WithMachine {
         volume.run("echo one >app.log; sync app.log; mkdir -p cache/a; echo two >cache/a/b; mv app.log old.log");
 
         assertThat(volume.counters().written()).isEqualTo(written);
-        assertThat(volume.counters().synced()).isZero();
         Machine heir = newMachine(bucket);
         Machine.await("an heir would find them", () -> {
             TestVolume seen = heir.load("shop", 1).mount();

@@ -64,7 +64,7 @@ class UnfinishedWritesTest extends WithMachine {
 
     @Test
     void aWriteTakesAwayTheSetUserIdBit() {
-        assertThat(machine.open("shop").mount().run("touch a; chmod 6755 a; echo x >>a; stat -c %a a"))
-                .isEqualTo("755");
+        assertThat(machine.open("shop").mount().run("touch a; chmod 6755 a; echo x >>a; stat -c %a,%s a"))
+                .isEqualTo("755,2");
     }
 }

@@ -43,10 +43,8 @@ final class Requests {
     private static final int WRITE = 16;
     private static final int STATFS = 17;
     private static final int RELEASE = 18;
-    private static final int FSYNC = 20;
     private static final int INIT = 26;
     private static final int READDIR = 28;
-    private static final int FSYNCDIR = 30;
     private static final int CREATE = 35;
     private static final int FALLOCATE = 43;
     private static final int READDIRPLUS = 44;
@@ -142,13 +140,12 @@ final class Requests {
             case RELEASE -> opens.release(file(in), in.getInt(BODY + 8));
             case WRITE -> out.putInt(write(in)).putInt(0);
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
-            case FSYNC, FSYNCDIR -> tree.progress().sync(inode(in));
             case STATFS -> replies.statistics(out);
             case READDIR, READDIRPLUS -> {
                 out.limit(out.position() + Math.min(in.getInt(BODY + 16), out.remaining()));
                 replies.listing(out, folder(in), in.getLong(BODY + 8), operation(in) == READDIRPLUS);
             }
-            // The kernel asks once, and then does without: flush, opening of folders, extended attributes, poll and
+            // The kernel asks once, and then does without: flush, fsync, opening of folders, extended attributes, poll and
             // ioctl.
             // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);

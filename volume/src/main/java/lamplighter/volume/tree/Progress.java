@@ -11,7 +11,6 @@ public final class Progress {
     private List<Glob> lazy = List.of();
     private long due;
     private long written;
-    private long synced;
 
     private enum Urgency {
         /** SQLite makes it again. It goes with the next save, and causes none. */
@@ -27,26 +26,14 @@ public final class Progress {
         return due;
     }
 
-    /** What {@link #due} was after the last change that replies wait for. */
+    /** What {@link #due} was after the last change that output waits for. */
     public long written() {
         return written;
-    }
-
-    /** What {@link #written} was at the last {@code fsync}. */
-    public long synced() {
-        return synced;
     }
 
     /** Changes to what these match hold no reply. See {@link Glob}. */
     public void setLazy(List<String> globs) {
         lazy = globs.stream().map(Glob::new).toList();
-    }
-
-    /** The app has called {@code fsync} on it. */
-    public void sync(Inode inode) {
-        if (urgency(inode) == Urgency.HOLDING) {
-            synced = written;
-        }
     }
 
     /** Counts a change to how the tree is stored, which the app cannot see. */
