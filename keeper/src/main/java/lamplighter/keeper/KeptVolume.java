@@ -172,8 +172,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     public void gate(String network) throws IOException {
         Optional.ofNullable(gate).ifPresent(PacketGate::close);
         Progress progress = requireNonNull(loaded).index().tree().progress();
-        gate = new PacketGate(
-                network, loop, progress::written, this::save);
+        gate = new PacketGate(network, loop, progress::written, this::save);
         tellGate();
     }
 

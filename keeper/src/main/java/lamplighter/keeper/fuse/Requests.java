@@ -145,7 +145,8 @@ final class Requests {
                 out.limit(out.position() + Math.min(in.getInt(BODY + 16), out.remaining()));
                 replies.listing(out, folder(in), in.getLong(BODY + 8), operation(in) == READDIRPLUS);
             }
-            // The kernel asks once, and then does without: flush, fsync, opening of folders, extended attributes, poll and
+            // The kernel asks once, and then does without: flush, fsync, opening of folders, extended attributes, poll
+            // and
             // ioctl.
             // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);
