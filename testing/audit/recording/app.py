@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -S
-"""A counter app that logs, on its own, when it runs, what it is asked and what it saves.
+"""A counter app that logs, on its own, when it can act, what it is asked and what it saves.
 
 Each time is read before the line is written, so the app was certainly running at that time.
 """
@@ -10,6 +10,7 @@ import encodings.idna
 import encodings.latin_1  # noqa: F401
 import json
 import os
+import select
 import signal
 import socket
 import struct
@@ -79,7 +80,7 @@ def _stop(_number: int, _frame: object) -> None:
     signal.raise_signal(signal.SIGTERM)
 
 
-def _state(method: str, body: str = "") -> tuple[int, bytes]:
+def _ask_state(method: str, body: str = "") -> socket.socket:
     # Plain sockets, since importing http.client would triple the time that each wake takes.
     authority, _, path = os.environ["LAMPLIGHTER_STATE_URL"].removeprefix("http://").partition("/")
     host, _, port = authority.rpartition(":")
@@ -87,9 +88,29 @@ def _state(method: str, body: str = "") -> tuple[int, bytes]:
         f"{method} /{path} HTTP/1.1\r\nHost: {authority}\r\nConnection: close\r\nContent-Length: {len(body)}\r\n"
         f"Authorization: Bearer {os.environ['LAMPLIGHTER_STATE_TOKEN']}\r\n\r\n{body}"
     )
+    connection = socket.create_connection((host, int(port)))
+    connection.sendall(request.encode())
+    return connection
+
+
+def _first_effect() -> float:
+    """When the run could first act. A container may begin before that, so it sends a packet and a call, and notes the first answer."""
+    if "AUDIT_LOG" in os.environ:
+        return time.time()
+    with open("/etc/resolv.conf", encoding="ascii") as settings:
+        name_server = settings.read().split()[1]
+    with socket.socket() as packet, _ask_state("GET") as call:
+        packet.setblocking(False)
+        packet.connect_ex((name_server, 53))
+        select.select([call], [packet], [])
+        answered = time.time()
+        call.recv(1)  # A run that hangs up on it is not adopted.
+    return answered
+
+
+def _state(method: str, body: str = "") -> tuple[int, bytes]:
     try:
-        with socket.create_connection((host, int(port))) as connection:
-            connection.sendall(request.encode())
+        with _ask_state(method, body) as connection:
             head, _, content = connection.makefile("rb").read().partition(b"\r\n\r\n")
         return int(head.split()[1]), content
     except (OSError, IndexError):
@@ -154,7 +175,7 @@ def _answer(connection: socket.socket, counter: _Counter) -> None:
 def _main() -> None:
     if VERSION == "broken" or os.access(f"{SELF['box']}-{SELF['app']}.broken", os.F_OK, dir_fd=MARKS):
         raise SystemExit("the audit has broken this app")
-    _log("start", leaks=[name for name in os.environ if name.startswith("AWS_")])
+    _log("start", at=_first_effect(), leaks=[name for name in os.environ if name.startswith("AWS_")])
     _start_child()
     signal.signal(signal.SIGTERM, _stop)
     threading.Thread(target=_tick, daemon=True).start()

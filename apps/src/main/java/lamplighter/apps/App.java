@@ -89,6 +89,7 @@ final class App {
         if (next instanceof Phase.Asleep) {
             volume.rest();
         }
+        box.early.follow(this);
     }
 
     /** In place of any step, for a new app whose run an earlier agent launched. */
@@ -246,6 +247,7 @@ final class App {
                 job.review(wants, versions.settled());
                 String objection = box.objectionTo(versions.next());
                 bar = null;
+                box.early.review(this);
                 if (objection == null && !versions.next().folders().isEmpty()) {
                     openVolume(known);
                 } else {
@@ -306,10 +308,13 @@ final class App {
     /** False while something of its own must finish first. */
     boolean mayStart() {
         Preparer preparer = host.preparer();
-        return tenure.isOpen()
-                && bar == null
-                && box.leaseRuns()
+        return mayRun()
+                && !box.early.has(tenure.app().id())
                 && (preparer == null || !preparer.isPreparing(tenure.app()));
+    }
+
+    boolean mayRun() {
+        return tenure.isOpen() && bar == null && box.leaseRuns();
     }
 
     AwaitedImage awaitImage(Runnable imageChanged) {
@@ -318,11 +323,29 @@ final class App {
 
     /** False if the box has no place for another run. */
     boolean launch(Definition definition) {
-        var state = new AppTenure.State.Known(((Phase.Queued) phase).state().bytes(), definition);
-        var run = new WatchedRun(this, host, tenure, state, versions.hasTrial());
+        WatchedRun run = newRun(definition);
         if (!run.launch(box.habitsOf(definition), false)) {
             return false;
         }
+        launched(run, definition);
+        return true;
+    }
+
+    /** In place of a launch. */
+    void adopt(EarlyRun early) {
+        Definition definition = versions.next();
+        WatchedRun run = newRun(definition);
+        run.adopt(early, box.habitsOf(definition));
+        launched(run, definition);
+        host.starts().inherit(this);
+    }
+
+    private WatchedRun newRun(Definition definition) {
+        var state = new AppTenure.State.Known(((Phase.Queued) phase).state().bytes(), definition);
+        return new WatchedRun(this, host, tenure, state, versions.hasTrial());
+    }
+
+    private void launched(WatchedRun run, Definition definition) {
         step(new Phase.Starting(run));
         if (!run.isOnTrial()) {
             job.tryIfOwed(definition);
@@ -331,7 +354,6 @@ final class App {
         visitors.runLaunched();
         health.launched(definition);
         setAwake(true);
-        return true;
     }
 
     /** Its job has outlasted the start timeout. */

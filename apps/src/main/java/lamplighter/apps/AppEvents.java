@@ -26,6 +26,12 @@ public interface AppEvents {
     /** As its standing heir, this box has its image, or has failed to fetch that. */
     default void standsBy(String app, Optional<String> failure) {}
 
+    default void startedEarly(String app) {}
+
+    default void adopted(String app) {}
+
+    default void lostEarlyRun(String app, String why) {}
+
     default void prepared(String app, Duration took) {}
 
     default void notPrepared(String app, String why) {}

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -59,6 +60,14 @@ public interface AppRun {
         return false;
     }
 
+    /**
+     * For a run that was {@linkplain Starter#startEarly started early}: lets it act under that tenure. {@code then} follows once it
+     * can, and not from within. If the run has given up waiting, its end follows instead.
+     */
+    default void adopt(RunTenure tenure, Runnable then) {
+        throw new UnsupportedOperationException();
+    }
+
     /** Asks it to end. It may still commit. */
     void stop();
 
@@ -71,6 +80,21 @@ public interface AppRun {
         /** Null if the box has no room for another. After an upgrade, the first for each app that was awake is the run that it has. */
         @Nullable
         AppRun start(RunTenure tenure, Listener listener);
+
+        /** Whether the kernel can keep a run from acting. */
+        default boolean canStartEarly() {
+            return false;
+        }
+
+        /**
+         * Starts a run at the notice's generation. Its packets, its output and its calls for its state wait until it is
+         * {@linkplain AppRun#adopt adopted}, whatever becomes of this process. Null if the box has no room for another.
+         *
+         * @param volume for its folders. It saves nothing before it is opened.
+         */
+        default @Nullable AppRun startEarly(Notice notice, @Nullable LoadedVolume volume, Listener listener) {
+            throw new UnsupportedOperationException();
+        }
 
         /** False if a start is so quick that nothing is gained by making it ahead of a visitor. */
         default boolean takesTime() {

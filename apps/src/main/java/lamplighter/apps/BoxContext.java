@@ -24,6 +24,7 @@ final class BoxContext {
     final HeldReplies replies;
     final Arrivals arrivals;
     final BoxVolumes volumes;
+    final EarlyRuns early = new EarlyRuns(this);
 
     volatile @Nullable Profile profile;
 
@@ -55,6 +56,7 @@ final class BoxContext {
         volumes = new BoxVolumes(this, host);
         arrivals.addLoader(volumes);
         arrivals.addListener(volumes);
+        arrivals.addListener(early);
     }
 
     String name() {

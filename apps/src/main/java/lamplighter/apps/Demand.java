@@ -38,7 +38,11 @@ final class Demand {
             return Double.MAX_VALUE;
         }
         double traffic = perMinute() + (double) PER_MINUTE_FOR_A_VISITOR * app.visitors.count();
-        return urgency() == Urgency.ORPHAN ? traffic / Spans.seconds(startCpu().plus(LAUNCH_CPU)) : traffic;
+        return urgency() == Urgency.ORPHAN ? worthOfOrphan(traffic, startCpu()) : traffic;
+    }
+
+    static double worthOfOrphan(double perMinute, Duration startCpu) {
+        return perMinute / Spans.seconds(startCpu.plus(LAUNCH_CPU));
     }
 
     Activity.Use use() {

@@ -125,6 +125,7 @@ public final class HostedApps implements Apps {
     public boolean areAtRest() {
         Preparer preparer = host.preparer();
         return (preparer == null || preparer.isIdle())
+                && box.early.isEmpty()
                 && earlierAgents.stream().allMatch(Carrier::hasObeyed)
                 && appsBySlot.values().stream().allMatch(SlotApps::isAtRest);
     }

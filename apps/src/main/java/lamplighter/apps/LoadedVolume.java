@@ -252,6 +252,11 @@ public final class LoadedVolume {
         return state == State.OPEN;
     }
 
+    /** Whether no opening has been asked for, and it has not ended. */
+    boolean isUnopened() {
+        return state.compareTo(State.OPENING) < 0;
+    }
+
     /** Whether the next agent has it, and makes the commits that were waiting here. */
     boolean isPassedOn() {
         return holder != null && holder.isRetired();

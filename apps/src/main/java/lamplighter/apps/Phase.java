@@ -12,7 +12,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
  * Asleep   -> Reading    it is wanted
  * Saving   -> Reading    those writes are settled
  * Reading  -> Queued     its state is at hand, and it may run on this box
- * Queued   -> Starting   it has its image, a core and room
+ * Queued   -> Starting   it has its image, a core and room; or it adopts an {@link EarlyRun}
  * Starting -> Working    its run is a scheduled {@link Job}, and has outlasted the start timeout
  * Starting, Working -> Serving   its run is ready
  * Starting, Working, Serving -> Stopping   its run is told to end, or has ended

@@ -2,9 +2,11 @@ package lamplighter.apps;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.LongStream;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -50,6 +52,9 @@ final class Room {
 
     /** For each start, until the machine shows what it took. */
     private final Map<App, Long> reservations = new HashMap<>();
+
+    /** With what each is expected to take, until it is adopted or gone. They give way before any app does, and no app gives way to them. */
+    private final SequencedMap<EarlyRun, Long> early = new LinkedHashMap<>();
 
     /** By runs that have only just gone, so that the machine may not show it yet. */
     private long justFreed;
@@ -113,7 +118,7 @@ final class Room {
 
         private Verdict admit(App app, Definition version, long need) {
             // One that is only restarting may be as tight as it was. Alone, it may have whatever there is.
-            long lacking = awake.isEmpty() && app.demand.neededBytes() <= machine.memoryBytes()
+            long lacking = awake.isEmpty() && early.isEmpty() && app.demand.neededBytes() <= machine.memoryBytes()
                     ? 0
                     : need - free - (app.isReturning() ? slack() / 2 : 0);
             LocalTick now = traffic.now();
@@ -133,6 +138,8 @@ final class Room {
                 placesComing = awake.stream().filter(App::isEnding).count();
             }
             boolean lacksPlace = !noPlaceUntil.isBefore(now);
+            coming += discardEarly(lacking - coming, lacksPlace);
+            lacksPlace &= early.isEmpty();
             if (!makeWay(app, lacking - coming, lacksPlace && placesComing == 0)) {
                 return Verdict.NO_ROOM;
             }
@@ -150,6 +157,51 @@ final class Room {
             placesComing += leaving.size();
             return !leaving.isEmpty();
         }
+    }
+
+    /** Launches it, if it fits in what is free. */
+    boolean admit(EarlyRun run) {
+        long need = run.neededBytes() > 0 ? run.neededBytes() : typicalBytes;
+        if (need > new Round().free || !noPlaceUntil.isBefore(traffic.now()) || !run.launch()) {
+            return false;
+        }
+        early.put(run, need);
+        lookLater();
+        return true;
+    }
+
+    /** It is its app's now. */
+    void forget(EarlyRun run) {
+        early.remove(run);
+        noPlaceUntil = LocalTick.LONG_AGO;
+    }
+
+    void gone(EarlyRun run) {
+        showAsComing(sizeOf(run));
+        forget(run);
+    }
+
+    /** The least used go first. Returns how many bytes that frees. */
+    private long discardEarly(long bytes, boolean place) {
+        long freed = 0;
+        for (EarlyRun run : early.sequencedKeySet().reversed()) {
+            if (run.isSealed()
+                    && (freed < bytes || (place && early.keySet().stream().allMatch(EarlyRun::isSealed)))) {
+                freed += sizeOf(run);
+                run.discard("the box is short of room");
+            }
+        }
+        return freed;
+    }
+
+    private long sizeOf(EarlyRun run) {
+        return Math.max(run.heldBytes(), early.getOrDefault(run, 0L));
+    }
+
+    private long untakenByEarly() {
+        return early.keySet().stream()
+                .mapToLong(run -> sizeOf(run) - run.heldBytes())
+                .sum();
     }
 
     void ready(App app) {
@@ -170,14 +222,17 @@ final class Room {
     }
 
     void gone(App app) {
-        if (isBounded()) {
-            long freed = sizeOf(app);
-            justFreed += freed;
-            traffic.after(Machine.LAG, () -> justFreed -= freed);
-        }
+        showAsComing(sizeOf(app));
         reservations.remove(app);
         awake.remove(app);
         noPlaceUntil = LocalTick.LONG_AGO;
+    }
+
+    private void showAsComing(long freed) {
+        if (isBounded()) {
+            justFreed += freed;
+            traffic.after(Machine.LAG, () -> justFreed -= freed);
+        }
     }
 
     /** What apps could have in all, or 0 if there is no known end to it. */
@@ -185,12 +240,13 @@ final class Room {
         if (!isBounded()) {
             return 0;
         }
-        long held = awake.stream().mapToLong(app -> app.demand.heldBytes()).sum();
+        long held = awake.stream().mapToLong(app -> app.demand.heldBytes()).sum()
+                + early.keySet().stream().mapToLong(EarlyRun::heldBytes).sum();
         return Math.max(1, Math.min(machine.memoryBytes(), held + machine.freeMemoryBytes()) - slack());
     }
 
     private void lookLater() {
-        if (!looking && !awake.isEmpty() && isBounded()) {
+        if (!looking && !(awake.isEmpty() && early.isEmpty()) && isBounded()) {
             looking = true;
             boolean tight = machine.freeMemoryBytes() < machine.memoryBytes() / 2;
             traffic.after(tight ? LOOK_GAP_WHEN_TIGHT : LOOK_GAP, this::look);
@@ -208,7 +264,8 @@ final class Room {
                 .toArray();
         typicalBytes =
                 sizes[(sizes.length - 1) / 2]; // By a mean, one huge app would make every stranger evict the rest.
-        long lacking = slack() + overrun() + owed() - machine.freeMemoryBytes() - coming();
+        long lacking = slack() + overrun() + owed() + untakenByEarly() - machine.freeMemoryBytes() - coming();
+        lacking -= discardEarly(lacking, false);
         if (lacking > 0 && awake.size() > 1) {
             displacement.free(awake, lacking, lacking - slack() / 2);
         }
@@ -226,6 +283,7 @@ final class Room {
 
     private long reserved() {
         return overrun()
+                + untakenByEarly()
                 + reservations.keySet().stream().mapToLong(this::untaken).sum();
     }
 
@@ -243,6 +301,10 @@ final class Room {
 
     private long coming() {
         return justFreed
+                + early.keySet().stream()
+                        .filter(run -> !run.isSealed())
+                        .mapToLong(this::sizeOf)
+                        .sum()
                 + awake.stream().filter(App::isEnding).mapToLong(this::sizeOf).sum();
     }
 

@@ -69,6 +69,17 @@ public final class StartQueue {
         return cores;
     }
 
+    Room room() {
+        return room;
+    }
+
+    /** For an {@link EarlyRun}, which takes an orphan's place, after the orphans that the box owns, and no room that others are making. */
+    boolean hasEarlyTurn() {
+        return owedRoom.isEmpty()
+                && cores.placesForStarts(Urgency.ORPHAN, 1) > 0
+                && !(waitsForCores && queued.keySet().stream().anyMatch(StartQueue::isOrphan));
+    }
+
     /** What the box has for apps. Zero where it has no known end. */
     Resources capacity() {
         return Resources.of(room.bytesForApps(), machine.equals(Machine.BOUNDLESS) ? 0 : machine.cores());

@@ -52,6 +52,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     private @Nullable UnfinishedRequests unfinished;
     private LocalTick endingSince = LocalTick.LONG_AGO;
     private boolean lapsed;
+    private boolean wasEarly;
 
     /** Why the box ended it, if that was the app's fault. */
     private @Nullable String failure;
@@ -90,18 +91,39 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         if (run == null) {
             return false;
         }
+        check = habits.readyPath() == null ? null : new ReadyCheck(run, habits.readyPath(), traffic);
+        watch(run, habits, isWorking);
+        return true;
+    }
+
+    /** Its start's time limit counts from now. */
+    void adopt(EarlyRun early, Habits habits) {
+        run = early.run();
+        check = early.check();
+        wasEarly = true;
+        tenure.mounts(early.volume);
+        early.passTo(this, tenure);
+        watch(run, habits, false);
+    }
+
+    /** An adopted run had been found ready while it waited. */
+    void wasReady() {
+        if (state == State.WAKING) {
+            ready();
+        }
+    }
+
+    private void watch(AppRun run, Habits habits, boolean isWorking) {
         if (habits.keepAlive()) {
             run.reuseConnections();
         }
         start = activity.hasBegun() || isWorking ? null : new Start(run, tenure.urgency(), host, this::startIsOverdue);
-        check = habits.readyPath() == null ? null : new ReadyCheck(run, habits.readyPath(), traffic);
         hangs = new HangDetector(run, host.hangTimeout(), traffic, this::hasCarriedReply, this::hung);
         unfinished = new UnfinishedRequests(run, traffic, app.drainTimeout(), app::isHeldUp, this::answering);
         if (activity.hasBegun()) {
             unfinished.inherit(activity.save().usedAt());
         }
         awaitReady();
-        return true;
     }
 
     /** Whether it may be given a request at this instant. */
@@ -334,6 +356,11 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     @Override
     public void gone(AppRun.Exit exit, String why) {
+        // An adopted run may still fail of having waited. Only the start that follows at once can tell.
+        if (wasEarly && !activity.hasBegun() && state != State.ENDING) {
+            app.wants.setMadeWay(true);
+            end();
+        }
         boolean wasTold = state == State.ENDING;
         boolean blameless = exit == AppRun.Exit.INTERRUPTED || (exit == AppRun.Exit.CLEAN && activity.hasBegun());
         if (start != null && exit == AppRun.Exit.INTERRUPTED) {

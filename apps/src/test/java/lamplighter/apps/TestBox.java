@@ -67,6 +67,7 @@ final class TestBox implements Machine, Tenure, Gate {
     boolean open = true;
     boolean mayReply = true;
     boolean runsInsideAgent;
+    boolean startsEarly;
     long mostUsed;
 
     private final Scheduler clock = world.machine("box");
@@ -78,17 +79,7 @@ final class TestBox implements Machine, Tenure, Gate {
     TestBox() {
         AppEvents events = new AppEvents() {};
         var host = new AppHost(
-                new AppRun.Starter() {
-                    @Override
-                    public AppRun start(RunTenure tenure, AppRun.Listener listener) {
-                        return new Run(tenure, listener);
-                    }
-
-                    @Override
-                    public @Nullable Keeper keeper() {
-                        return keeper;
-                    }
-                },
+                new Starter(),
                 new StartQueue(this, clock),
                 new Preparer(fetching(""), new Images(), Duration.ZERO, clock, events),
                 AppTimeouts.DEFAULT.start(),
@@ -173,6 +164,7 @@ final class TestBox implements Machine, Tenure, Gate {
                 state,
                 Binding.blank(0, "", new StoreTime(0)),
                 1,
+                false,
                 false);
     }
 
@@ -496,25 +488,52 @@ final class TestBox implements Machine, Tenure, Gate {
         public void forget() {}
     }
 
+    private final class Starter implements AppRun.Starter {
+        @Override
+        public AppRun start(RunTenure tenure, AppRun.Listener listener) {
+            var run = new Run(tenure.app(), tenure.definition(), tenure.volume(), listener);
+            run.tenure = tenure;
+            return run;
+        }
+
+        @Override
+        public @Nullable Keeper keeper() {
+            return keeper;
+        }
+
+        @Override
+        public boolean canStartEarly() {
+            return startsEarly;
+        }
+
+        @Override
+        public AppRun startEarly(Notice notice, @Nullable LoadedVolume volume, AppRun.Listener listener) {
+            return new Run(notice.app(), notice.definition(), volume, listener);
+        }
+    }
+
     final class Run implements AppRun {
         final TestApp app;
-        final RunTenure tenure;
+        RunTenure tenure;
         double cpu;
+        private final Definition definition;
+        private final @Nullable LoadedVolume volume;
         private final Listener listener;
         private final LocalTick began = clock.now();
         private double waited;
         private boolean gone;
 
-        private Run(RunTenure tenure, Listener listener) {
-            this.tenure = tenure;
+        private Run(AppRef ref, Definition definition, @Nullable LoadedVolume volume, Listener listener) {
+            this.volume = volume;
+            this.definition = definition;
             this.listener = listener;
-            app = app(tenure.app().name());
+            app = app(ref.name());
             assertThat(awake()).as("a second copy").doesNotContain(app.name);
             runs.add(this);
             files().ifPresent(TestKeeper.Kept::mount);
-            if (tenure.definition().image().equals(Optional.of("broken"))) {
+            if (definition.image().equals(Optional.of("broken"))) {
                 clock.after(ofSeconds(1), () -> exit(Exit.OTHER));
-            } else if (hangs(tenure.definition())) {
+            } else if (hangs(definition)) {
                 clock.execute(() -> listener.heldBack(true));
             } else {
                 clock.execute(listener::started);
@@ -522,7 +541,17 @@ final class TestBox implements Machine, Tenure, Gate {
         }
 
         private Optional<TestKeeper.Kept> files() {
-            return Optional.ofNullable(tenure.volume()).map(volume -> keeper.loaded.get(volume.handle()));
+            return Optional.ofNullable(volume).map(loaded -> keeper.loaded.get(loaded.handle()));
+        }
+
+        boolean isSealed() {
+            return tenure == null;
+        }
+
+        @Override
+        public void adopt(RunTenure own, Runnable then) {
+            tenure = own;
+            clock.execute(then);
         }
 
         void exit(Exit how) {
@@ -535,7 +564,7 @@ final class TestBox implements Machine, Tenure, Gate {
 
         private boolean listens() {
             return !gone
-                    && !tenure.definition().image().equals(Optional.of("deaf"))
+                    && !definition.image().equals(Optional.of("deaf"))
                     && cpu >= app.startCpu
                     && Spans.seconds(clock.now().since(began)) >= app.startSleep;
         }

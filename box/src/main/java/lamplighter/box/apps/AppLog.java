@@ -63,6 +63,21 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     }
 
     @Override
+    public void startedEarly(String app) {
+        LOG.log(INFO, "app " + app + " started early, and cannot act yet");
+    }
+
+    @Override
+    public void adopted(String app) {
+        LOG.log(INFO, "app " + app + " was adopted");
+    }
+
+    @Override
+    public void lostEarlyRun(String app, String why) {
+        LOG.log(INFO, "app " + app + " lost its early run: " + why);
+    }
+
+    @Override
     public void hung() {
         metrics.hung();
     }

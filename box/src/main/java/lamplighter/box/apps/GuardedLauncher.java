@@ -30,6 +30,7 @@ import lamplighter.node.BootClock;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.secrets.SecretKeys;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
@@ -73,6 +74,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     private final SocketTable sockets = new SocketTable();
     private final Map<Integer, Launched> awake = new HashMap<>();
 
+    /** What is left to do for each early run, once the guard has let it out. */
+    private final Map<Integer, Runnable> adoptions = new HashMap<>();
+
+    private final Map<Integer, HeldCalls> early = new HashMap<>();
+
     /** An earlier agent's runs, until each has its listener again. */
     private final Map<AppId, Launched> inherited = new HashMap<>();
 
@@ -88,6 +94,35 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             @Nullable Set<Long> webSockets) {
         Launched {
             webSockets = Sets.newConcurrentHashSet(requireNonNullElse(webSockets, Set.<Long>of()));
+        }
+    }
+
+    /** What a run is started as. */
+    private record Subject(
+            AppRef app,
+            int slot,
+            Definition definition,
+            long generation,
+            @Nullable LoadedVolume volume,
+            Reach reach,
+            Urgency urgency) {
+        static Subject of(RunTenure tenure) {
+            return new Subject(
+                    tenure.app(),
+                    tenure.slot().slot(),
+                    tenure.definition(),
+                    tenure.firstGeneration(),
+                    tenure.volume(),
+                    tenure.isRehearsal() ? Reach.SHUT : Reach.OPEN,
+                    tenure.urgency());
+        }
+
+        @Nullable
+        VolumeMount mount() {
+            return volume == null
+                    ? null
+                    : new VolumeMount(
+                            volume.handle(), definition.folders(), definition.volumeBytes(), definition.lazyFiles());
         }
     }
 
@@ -169,12 +204,52 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     public OptionalInt launch(RunTenure tenure, RunListener listener) {
         Launched known = inherited.remove(tenure.app().id());
         if (known != null) {
-            guard.restore(requireNonNull(inheritedGuard), known.run(), follow(known, tenure, listener));
+            stateApi.grant(known.token(), tenure);
+            guard.restore(requireNonNull(inheritedGuard), known.run(), follow(known, Subject.of(tenure), listener));
             return OptionalInt.of(known.run());
         }
+        return start(Subject.of(tenure), listener, run -> stateApi.grant(run.token(), tenure));
+    }
+
+    @Override
+    public boolean canLaunchEarly() {
+        return canShutOff() && guard.canHoldRuns();
+    }
+
+    @Override
+    public OptionalInt launchEarly(Notice notice, @Nullable LoadedVolume volume, RunListener listener) {
+        var subject = new Subject(
+                notice.app(),
+                notice.slot(),
+                notice.definition(),
+                notice.generation(),
+                volume,
+                Reach.HELD,
+                Urgency.ORPHAN);
+        return start(subject, listener, run -> {
+            var calls = new HeldCalls(run.app(), () -> guard.kill(run.run()));
+            early.put(run.run(), calls);
+            stateApi.hold(run.token(), calls);
+        });
+    }
+
+    @Override
+    public void adopt(int run, RunTenure tenure, Runnable then) {
+        adoptions.put(run, () -> {
+            if (!requireNonNull(early.get(run)).isGivenUp()) {
+                early.remove(run);
+                stateApi.grant(requireNonNull(awake.get(run)).token(), tenure);
+                then.run();
+            }
+        });
+        guard.setReach(run, Reach.OPEN);
+    }
+
+    /** @param withToken says what its token is good for */
+    private OptionalInt start(Subject subject, RunListener listener, Consumer<Launched> withToken) {
         RunSpec spec;
         try {
-            spec = specOf(tenure.app(), tenure.definition());
+            spec = specOf(subject.app(), subject.definition());
         } catch (SecretKeys.Unopened e) {
             return OptionalInt.of(guard.refuse(listener, Ending.unavailable(requireNonNull(e.getMessage()))));
         }
@@ -187,33 +262,25 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         Ports.Reservation port = free.get();
         String token = stateApi.newToken();
         Run next = newRun(
-                        tenure.app(),
-                        spec,
-                        port.port(),
-                        Map.of(
-                                "PORT", Integer.toString(port.port()),
-                                "LAMPLIGHTER_GENERATION", Long.toString(tenure.firstGeneration()),
-                                "LAMPLIGHTER_STATE_URL", stateApi.url(),
-                                "LAMPLIGHTER_STATE_TOKEN", token))
-                .withUrgency(tenure.urgency());
+                subject.app(),
+                spec,
+                port.port(),
+                Map.of(
+                        "PORT", Integer.toString(port.port()),
+                        "LAMPLIGHTER_GENERATION", Long.toString(subject.generation()),
+                        "LAMPLIGHTER_STATE_URL", stateApi.url(),
+                        "LAMPLIGHTER_STATE_TOKEN", token));
+        var launched = new Launched(next.id(), subject.app().id(), port, token, Set.of());
+        withToken.accept(launched);
         guard.start(
-                tenure.isRehearsal() ? next.withReach(Reach.SHUT) : next,
-                mountOf(tenure),
-                follow(new Launched(next.id(), tenure.app().id(), port, token, Set.of()), tenure, listener));
+                next.withReach(subject.reach()).withUrgency(subject.urgency()),
+                subject.mount(),
+                follow(launched, subject, listener));
         return OptionalInt.of(next.id());
     }
 
-    private static @Nullable VolumeMount mountOf(RunTenure run) {
-        LoadedVolume volume = run.volume();
-        Definition version = run.definition();
-        return volume == null
-                ? null
-                : new VolumeMount(volume.handle(), version.folders(), version.volumeBytes(), version.lazyFiles());
-    }
-
-    private RunListener follow(Launched launched, RunTenure tenure, RunListener listener) {
+    private RunListener follow(Launched launched, Subject subject, RunListener listener) {
         awake.put(launched.run(), launched);
-        stateApi.grant(launched.token(), tenure);
         return new RunListener() {
             @Override
             public void heldBack(int run, boolean isHeld) {
@@ -229,7 +296,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             public void started(int run, String address) {
                 machine.started(run, guard.membersOf(run));
                 if (address.contains("@")) {
-                    reach(launched, tenure.app(), NetworkNamespace.parse(address.substring(address.indexOf('@') + 1)));
+                    reach(launched, subject.app(), NetworkNamespace.parse(address.substring(address.indexOf('@') + 1)));
                 } else {
                     socketsByRun.put(run, new RunSockets(sockets, address, guard.membersOf(run)));
                 }
@@ -238,19 +305,26 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
 
             @Override
             public void stillSending(int run) {
-                guard.stillSending(run, new AppGuard.Sender(tenure.slot().slot(), launched.app()));
+                guard.stillSending(run, new AppGuard.Sender(subject.slot(), launched.app()));
+            }
+
+            @Override
+            public void released(int run) {
+                requireNonNull(adoptions.remove(run)).run();
             }
 
             @Override
             public void gone(int run, Ending ending) {
-
+                HeldCalls calls = early.remove(run);
+                boolean gaveUp = calls != null && calls.isGivenUp();
+                adoptions.remove(run);
                 machine.gone(run);
                 socketsByRun.remove(run);
                 stateApi.revoke(launched.token());
                 if (awake.remove(run, launched)) {
                     launched.port().close();
                 }
-                listener.gone(run, ending);
+                listener.gone(run, gaveUp ? Ending.interrupted("it gave up waiting for its state") : ending);
             }
         };
     }

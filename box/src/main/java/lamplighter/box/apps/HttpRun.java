@@ -20,6 +20,7 @@ import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -45,10 +46,13 @@ public final class HttpRun implements AppRun, RunListener {
     private static final int A_CLOSE_FRAME = 8;
 
     private final Launcher launcher;
-    private final RunTenure tenure;
     private final EventLoop loop;
     private final AppRun.Listener listener;
     private final ChunkedUploads uploads;
+
+    /** Null until an early run is adopted. */
+    private @Nullable RunTenure tenure;
+
     private int id;
     private String address = "";
     private @Nullable RunFate fate;
@@ -62,7 +66,11 @@ public final class HttpRun implements AppRun, RunListener {
     private boolean gone;
 
     private HttpRun(
-            Launcher launcher, RunTenure tenure, EventLoop loop, AppRun.Listener listener, ChunkedUploads uploads) {
+            Launcher launcher,
+            @Nullable RunTenure tenure,
+            EventLoop loop,
+            AppRun.Listener listener,
+            ChunkedUploads uploads) {
         this.launcher = launcher;
         this.tenure = tenure;
         this.loop = loop;
@@ -106,16 +114,46 @@ public final class HttpRun implements AppRun, RunListener {
             @Override
             public @Nullable AppRun start(RunTenure tenure, AppRun.Listener listener) {
                 var run = new HttpRun(launcher, tenure, traffic.loop(), listener, new ChunkedUploads(uploads));
-                OptionalInt launched = launcher.launch(tenure, run);
-                if (launched.isEmpty()) {
-                    return null;
-                }
-                run.id = launched.getAsInt();
-                run.webSockets = launcher.webSocketsOf(run.id);
-                run.fate = new RunFate(launcher, run.id);
-                return run;
+                return run.launchedAs(launcher.launch(tenure, run));
+            }
+
+            @Override
+            public boolean canStartEarly() {
+                return launcher.canLaunchEarly();
+            }
+
+            @Override
+            public @Nullable AppRun startEarly(Notice notice, @Nullable LoadedVolume volume, AppRun.Listener listener) {
+                var run = new HttpRun(launcher, null, traffic.loop(), listener, new ChunkedUploads(uploads));
+                return run.launchedAs(launcher.launchEarly(notice, volume, run));
             }
         };
+    }
+
+    private @Nullable HttpRun launchedAs(OptionalInt launched) {
+        if (launched.isEmpty()) {
+            return null;
+        }
+        id = launched.getAsInt();
+        webSockets = launcher.webSocketsOf(id);
+        fate = new RunFate(launcher, id);
+        return this;
+    }
+
+    @Override
+    public void adopt(RunTenure own, Runnable then) {
+        tenure = own;
+        launcher.adopt(id, own, then);
+    }
+
+    private RunTenure tenure() {
+        return requireNonNull(tenure);
+    }
+
+    private void showed(Symptoms.Kind kind) {
+        if (tenure != null) {
+            tenure.showed(kind);
+        }
     }
 
     @Override
@@ -136,7 +174,7 @@ public final class HttpRun implements AppRun, RunListener {
 
                     @Override
                     public void strayBytesCame() {
-                        tenure.showed(Symptoms.Kind.STRAY_BYTES);
+                        showed(Symptoms.Kind.STRAY_BYTES);
                     }
                 });
         listener.started();
@@ -153,14 +191,14 @@ public final class HttpRun implements AppRun, RunListener {
 
     /** Not if the run may be frozen before it reads: at a thaw, a server's idle timer fires first. */
     private boolean mayReuse() {
-        return reuses && !tenure.hasStrayed() && System.nanoTime() - runsUntil < 0;
+        return reuses && !tenure().hasStrayed() && System.nanoTime() - runsUntil < 0;
     }
 
     @Override
     public void gone(int run, Ending ending) {
         gone = true;
         if (Boolean.TRUE.equals(ending.outstayed())) {
-            tenure.showed(Symptoms.Kind.KILLED_STOP);
+            showed(Symptoms.Kind.KILLED_STOP);
         }
         requireNonNull(fate).ended(ending.kind() == Ending.Kind.CLEAN && !ending.leftProcesses());
         AppRun.Exit exit = switch (ending.kind()) {
@@ -218,8 +256,8 @@ public final class HttpRun implements AppRun, RunListener {
                             .minus(Lease.FREEZE_LEAD)
                             .minus(TIME_TO_READ)
                             .toNanos();
-            if (tenure.generation() > tenure.firstGeneration()) {
-                request.exchange().request().headers().set(GENERATION_HEADER, tenure.generation());
+            if (tenure().generation() > tenure().firstGeneration()) {
+                request.exchange().request().headers().set(GENERATION_HEADER, tenure().generation());
             }
             request.forward(app, launcher.keyFor(id), requireNonNull(fate), webSockets, this::sentUnframedReply);
         }
@@ -228,7 +266,7 @@ public final class HttpRun implements AppRun, RunListener {
     private void sentUnframedReply() {
         if (!hasSentUnframed) {
             hasSentUnframed = true;
-            tenure.showed(Symptoms.Kind.UNFRAMED_REPLY);
+            showed(Symptoms.Kind.UNFRAMED_REPLY);
         }
     }
 
@@ -257,7 +295,7 @@ public final class HttpRun implements AppRun, RunListener {
     @Override
     public void reuseConnections() {
         reuses = true;
-        tenure.readState(_ -> {}); // An inherited run has yet to learn whether its version has strayed.
+        tenure().readState(_ -> {}); // An inherited run has yet to learn whether its version has strayed.
     }
 
     @Override

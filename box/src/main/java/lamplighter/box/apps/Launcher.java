@@ -6,9 +6,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.apps.AppRun;
 import lamplighter.apps.Keeper;
+import lamplighter.apps.LoadedVolume;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
@@ -24,6 +26,21 @@ public interface Launcher {
 
     /** The run's id, or nothing if the box has no room for another app. The listener is never called from within. */
     OptionalInt launch(RunTenure tenure, RunListener listener);
+
+    /** As {@link AppRun.Starter#canStartEarly}. */
+    default boolean canLaunchEarly() {
+        return false;
+    }
+
+    /** As {@link AppRun.Starter#startEarly}. */
+    default OptionalInt launchEarly(Notice notice, @Nullable LoadedVolume volume, RunListener listener) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** As {@link AppRun#adopt}. */
+    default void adopt(int run, RunTenure tenure, Runnable then) {
+        throw new UnsupportedOperationException();
+    }
 
     /** As {@link AppRun.Starter#mostAwake}. */
     default int mostAwake() {

@@ -81,6 +81,7 @@ public final class StateApi {
 
     private final SecureRandom random = new SecureRandom();
     private final Map<String, RunTenure> grants = new HashMap<>();
+    private final Map<String, HeldCalls> held = new HashMap<>();
     private final SequencedSet<String> revoked = new LinkedHashSet<>();
     private final AppMetrics metrics;
     private final String url;
@@ -134,10 +135,19 @@ public final class StateApi {
 
     void grant(String token, RunTenure tenure) {
         grants.put(token, tenure);
+        HeldCalls calls = held.remove(token);
+        if (calls != null) {
+            calls.makeAll();
+        }
+    }
+
+    /** Calls with that token get no answer until it is granted or revoked. */
+    void hold(String token, HeldCalls calls) {
+        held.put(token, calls);
     }
 
     boolean isAtRest() {
-        return innerPorts.values().stream().allMatch(Channel::isActive);
+        return held.isEmpty() && innerPorts.values().stream().allMatch(Channel::isActive);
     }
 
     /** While no commit is being written. One that waits is unanswered, and so the next agent makes it. */
@@ -208,6 +218,10 @@ public final class StateApi {
         if (revoked.size() > REVOKED_KEPT) {
             revoked.removeFirst();
         }
+        HeldCalls calls = held.remove(token);
+        if (calls != null) {
+            calls.makeAll();
+        }
     }
 
     private void accept(Channel channel) {
@@ -241,6 +255,17 @@ public final class StateApi {
             String credentials = request.headers().get(AUTHORIZATION, "");
             boolean isBearer = credentials.regionMatches(true, 0, BEARER, 0, BEARER.length());
             String token = isBearer ? credentials.substring(BEARER.length()) : "";
+            HeldCalls calls = held.get(token);
+            if (calls == null) {
+                handle(context, request, token);
+            } else {
+                quota.chargeTo(calls.app.text(), context.channel());
+                FullHttpRequest kept = request.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(request.content())));
+                calls.add(context.channel(), () -> handle(context, kept, token));
+            }
+        }
+
+        private void handle(ChannelHandlerContext context, FullHttpRequest request, String token) {
             RunTenure grant = grants.get(token);
             quota.chargeTo(
                     grant == null ? ConnectionQuota.NO_APP : grant.app().id().text(), context.channel());

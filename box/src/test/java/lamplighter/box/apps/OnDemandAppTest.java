@@ -337,6 +337,7 @@ class OnDemandAppTest {
                 new AppTenure.State.Known(null),
                 Binding.blank(1, "", new StoreTime(0)),
                 1,
+                false,
                 false);
         fixture.open().apps.prepare(notice, _ -> {});
         var ended = preparing.get();

@@ -18,18 +18,19 @@ import lamplighter.e2e.Cluster;
 /** Finds every container that this test's boxes start. */
 final class Copies implements AutoCloseable {
     private final Map<ProcessHandle, Copy> found = new HashMap<>();
+    private final Map<ProcessHandle, WayOut> waysOut = new HashMap<>();
     private final ScheduledExecutorService searcher = Executors.newSingleThreadScheduledExecutor();
 
     Copies() {
         var _ = searcher.scheduleWithFixedDelay(this::search, 0, 200, TimeUnit.MILLISECONDS);
     }
 
-    /** Oldest first. */
+    /** Those that can act, or could. Oldest first. */
     synchronized List<Copy> of(String app) {
         search();
         return found.values().stream()
-                .filter(copy -> copy.app.equals(app))
-                .sorted(Comparator.comparingLong(copy -> copy.startedAt))
+                .filter(copy -> copy.app.equals(app) && copy.couldAct())
+                .sorted(Comparator.comparingLong(Copy::actsFrom))
                 .toList();
     }
 
@@ -40,7 +41,7 @@ final class Copies implements AutoCloseable {
             await(earlier + " ending").atMost(Cluster.PATIENCE).until(() -> !earlier.isAlive());
             assertThat(earlier.lastRanAt())
                     .as("%s, before %s", earlier, all.get(i))
-                    .isLessThan(all.get(i).startedAt);
+                    .isLessThan(all.get(i).actsFrom());
         }
     }
 
@@ -50,7 +51,10 @@ final class Copies implements AutoCloseable {
                     && process.info().command().orElse("").equals("/dev/init")) {
                 try {
                     if (isFirstOfItsContainer(process)) {
-                        found.put(process, new Copy(process));
+                        if (!waysOut.containsKey(process)) { // At once, since its record may be slow to come.
+                            waysOut.put(process, new WayOut(process));
+                        }
+                        found.put(process, new Copy(process, waysOut.get(process)));
                     }
                 } catch (IOException _) {
                     // The next search tries again.

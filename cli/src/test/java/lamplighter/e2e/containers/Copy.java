@@ -25,11 +25,13 @@ final class Copy implements AutoCloseable {
     final long startedAt;
 
     private final ProcessHandle init;
+    private final WayOut wayOut;
     private final RandomAccessFile record;
 
     /** @throws IOException if the container has no record yet */
-    Copy(ProcessHandle init) throws IOException {
+    Copy(ProcessHandle init, WayOut wayOut) throws IOException {
         this.init = init;
+        this.wayOut = wayOut;
         Path proc = Path.of("/proc/" + init.pid());
         startedAt = Files.getLastModifiedTime(proc.resolve("root/tmp/started")).toMillis();
         String variables = "\0" + Files.readString(proc.resolve("environ"));
@@ -64,6 +66,15 @@ final class Copy implements AutoCloseable {
         } catch (IOException _) {
             // Only its record counts.
         }
+    }
+
+    boolean couldAct() {
+        return wayOut.isOpen();
+    }
+
+    /** Its start, unless it was seen to be sealed off after that. */
+    long actsFrom() {
+        return Math.max(startedAt, wayOut.closedAt());
     }
 
     boolean isAlive() {

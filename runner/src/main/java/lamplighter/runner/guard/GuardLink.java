@@ -327,6 +327,11 @@ public final class GuardLink implements AppGuard {
         }
     }
 
+    /** False while the guard is of 0.6.1 or before. */
+    public boolean canHoldRuns() {
+        return guard().knowsReach();
+    }
+
     /** It takes effect a moment later. A run for which it cannot is ended. */
     public void setReach(int run, Reach reach) {
         if (guard().knowsReach()) {
@@ -453,6 +458,8 @@ public final class GuardLink implements AppGuard {
                         members.put(news.run(), news.members());
                         entry.listener().started(news.run(), news.address());
                     });
+                case ToAgent.Released(int run) ->
+                    find(run).ifPresent(entry -> entry.listener().released(run));
                 case ToAgent.Unharmed(int run) ->
                     find(run).ifPresent(entry -> entry.ifUnharmed().remove().run());
                 case ToAgent.StillSending(int run) ->

@@ -172,6 +172,7 @@ final class GuardedRun implements LiveRun {
         if (isKilled() && reach == Reach.HELD) {
             return; // What it has queued must never leave.
         }
+        boolean wasHeld = reach == Reach.HELD;
         reach = next;
         try {
             if (network != null) {
@@ -179,6 +180,9 @@ final class GuardedRun implements LiveRun {
             }
             if (next != Reach.HELD) {
                 released.complete(true);
+            }
+            if (wasHeld && next != Reach.HELD) {
+                agent.accept(new ToAgent.Released(run.id()));
             }
         } catch (IOException e) {
             ended(Ending.interrupted("its link could not be changed: " + e.getMessage()));

@@ -98,7 +98,13 @@ final class Runs {
                         begin);
     }
 
-    void setReach(int run, Reach reach) {
+    /** @param isFrozen whether the apps are. A held run's packets are past the lease's filter already, so it is not opened then. */
+    void setReach(int run, Reach reach, boolean isFrozen) {
+        if (isFrozen && reach == Reach.OPEN) {
+            find(run)
+                    .ifPresent(
+                            live -> live.ended(Ending.interrupted("the lease had lapsed when it was to be let out")));
+        }
         find(run).filter(live -> canHave(live, reach)).ifPresent(live -> live.setReach(reach));
     }
 

@@ -47,6 +47,9 @@ public sealed interface ToAgent {
 
     record OfKeeper(FromKeeper news) implements ToAgent {}
 
+    /** A run that was held can act from now on. One that has given up meanwhile is gone instead. */
+    record Released(int run) implements ToAgent {}
+
     /** No process of the run is left. */
     record Gone(int run, Ending ending) implements ToAgent {}
 }

@@ -44,13 +44,9 @@ final class WaitingSockets {
 
     private static Set<String> list() throws IOException {
         var found = new HashSet<String>();
-        // The next hop shows there from the first packet on. A table of sockets costs the kernel a walk of the whole
-        // machine's.
-        if (rows("arp").findAny().isPresent()) {
-            for (String version : List.of("", "6")) {
-                add("tcp" + version, row -> row[STATE].equals(SYN_SENT), found);
-                add("udp" + version, row -> !row[QUEUES].startsWith(NOTHING_TO_SEND), found);
-            }
+        for (String version : List.of("", "6")) {
+            add("tcp" + version, row -> row[STATE].equals(SYN_SENT), found);
+            add("udp" + version, row -> !row[QUEUES].startsWith(NOTHING_TO_SEND), found);
         }
         return found;
     }

@@ -37,5 +37,8 @@ public interface RunListener {
     /** Just before {@link #gone}, if its sockets have yet to deliver what it wrote. */
     default void stillSending(int run) {}
 
+    /** It was {@link Reach#HELD}, and is no longer. */
+    default void released(int run) {}
+
     void gone(int run, Ending ending);
 }

@@ -18,6 +18,8 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
@@ -216,6 +218,7 @@ final class Preparation {
                 new AppTenure.State.Known(null, order.definition(), null, order.volume()),
                 binding,
                 binding.generation(),
+                false,
                 false);
         ownership
                 .apps()
@@ -386,7 +389,18 @@ final class Preparation {
                         ? claimed.generation()
                         : routed.toward(fetch.app(), claimed).generation(),
                 binding.rider(roster).isPresent()
-                        || (owner != null && roster.longestRideOf(owner).isPositive()));
+                        || (owner != null && roster.longestRideOf(owner).isPositive()),
+                isRisky(fetch, roster));
+    }
+
+    /** An heir that died of an early run would be in no slot's chain of deaths, and would pass for chance. */
+    private boolean isRisky(Fetch fetch, Roster roster) {
+        Routed routed = fetch.load().routed();
+        StoreTime now = ownership.follower().storeNow();
+        return routed == null
+                || routed.age() < Spans.seconds(roster.timings().lease())
+                || roster.isOpenToAll(fetch.binding().slot())
+                || fetch.binding().suspicion().wouldConcern(fetch.app().id(), fetch.inheritance().from, roster, now);
     }
 
     private void inSpareTurn(Consumer<Job> work) {
