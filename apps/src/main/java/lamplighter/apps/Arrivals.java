@@ -92,13 +92,14 @@ final class Arrivals {
         listeners.add(listener);
     }
 
-    /** @param prepared gets any failure, or none if the notice ends first */
+    /** @param prepared gets any failure, also from a notice that takes this one's place */
     void add(Notice notice, Consumer<Optional<String>> prepared) {
         Arrival earlier = byApp.get(notice.app().id());
+        var arrival = new Arrival(
+                notice, earlier == null || earlier.awaited == 0 ? prepared : earlier.prepared.andThen(prepared));
         if (earlier != null) {
             end(earlier, false);
         }
-        var arrival = new Arrival(notice, prepared);
         byApp.put(notice.app().id(), arrival);
         listeners.forEach(listener -> listener.noticed(notice));
         loaders.forEach(loader -> loader.load(notice, arrival::partCame));
@@ -115,28 +116,32 @@ final class Arrivals {
     void end(int slot, boolean claimed) {
         List.copyOf(byApp.values()).stream()
                 .filter(arrival -> arrival.notice.slot() == slot)
-                .forEach(arrival -> end(arrival, claimed));
+                .forEach(arrival -> endForGood(arrival, claimed));
     }
 
     void callOff(Notice notice) {
         Arrival arrival = byApp.get(notice.app().id());
         if (arrival != null && arrival.notice.equals(notice)) {
-            end(arrival, false);
+            endForGood(arrival, false);
         }
     }
 
     /** The incarnation is over. */
     void callOffAll() {
-        List.copyOf(byApp.values()).forEach(arrival -> end(arrival, false));
+        List.copyOf(byApp.values()).forEach(arrival -> endForGood(arrival, false));
+    }
+
+    private void endForGood(Arrival arrival, boolean claimed) {
+        end(arrival, claimed);
+        if (arrival.awaited > 0) {
+            arrival.prepared.accept(Optional.of("it was called off"));
+        }
     }
 
     private void end(Arrival arrival, boolean claimed) {
         byApp.remove(arrival.notice.app().id());
         if (preparer != null && !claimed) {
             preparer.callOff(arrival.notice.app());
-        }
-        if (arrival.awaited > 0) {
-            arrival.prepared.accept(Optional.empty());
         }
         listeners.forEach(listener -> listener.ended(arrival.notice, claimed));
     }

@@ -262,10 +262,21 @@ public final class Preparer {
             fetched(job.definition());
         };
         if (step == null) {
-            imageOnly.fetch(app, job.definition(), job.urgency(), _ -> {}, ended);
+            imageOnly.fetch(app, job.definition(), job.urgency(), _ -> {}, failure -> fallBack(job, failure, ended));
         } else {
             running.put(app, job);
             step.run(app, job.definition(), job.urgency(), ended);
+        }
+    }
+
+    /** An app whose next version cannot be had starts the last that served, so that one's image will do. */
+    private void fallBack(Job job, Optional<String> failure, Consumer<Optional<String>> ended) {
+        Definition fallback = job.notice.state().fallback();
+        if (failure.isEmpty() || fallback == null) {
+            ended.accept(failure);
+        } else {
+            imageOnly.fetch(
+                    job.app(), fallback, job.urgency(), _ -> {}, again -> ended.accept(again.flatMap(_ -> failure)));
         }
     }
 

@@ -154,7 +154,7 @@ public interface Apps {
     /**
      * Fetches the app's code and data. Nothing of the app may act. A later notice for the same app takes this one's place.
      *
-     * @param prepared gets any failure. A notice that ends first counts as prepared, since nothing waits for it any more.
+     * @param prepared gets any failure. To end first is one.
      */
     default void prepare(Notice notice, Consumer<Optional<String>> prepared) {
         prepared.accept(Optional.empty());

@@ -169,7 +169,9 @@ final class Handover {
             endTakerWait();
             takerWait = new TakerWait(ownership, holding.slot(), taker, holding::proceed);
         }
-        if (!takerWait.isOver()
+        if (reason.patience().isZero()) {
+            takerWait.end();
+        } else if (!takerWait.isOver()
                 && reason.urgent()
                 && (takerWait.hasLasted(reason.patience()) || ownership.mustStopNow())) {
             context.report(

@@ -3,6 +3,7 @@ package lamplighter.protocol.agent.slots;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ final class OrderRunner {
     /** The apps that had no quiet moment, by the key of the order that asked for one. */
     private final Map<Object, AppId> tooBusy = new LinkedHashMap<>();
 
+    /** Handovers whose takers could not prepare. A warden may take such a move back before the order has been answered. */
+    private final Set<Order> declined = new HashSet<>();
+
     /** By the key of the order. */
     private final Map<Object, Order.Unprepared> unprepared = new LinkedHashMap<>();
 
@@ -49,6 +53,12 @@ final class OrderRunner {
         begun.keySet().retainAll(orders.stream().map(Order::key).collect(toSet()));
         tooBusy.keySet().retainAll(begun.keySet());
         unprepared.keySet().retainAll(begun.keySet());
+        declined.retainAll(orders);
+        if (holding.handover().takerHasFailed()) {
+            orders.stream()
+                    .filter(order -> order instanceof Order.HandOver one && one.app() != null)
+                    .forEach(declined::add);
+        }
         for (HeldApp app : List.copyOf(closed)) {
             if (orders.stream().noneMatch(order -> order.evicts(app.app().id()))) {
                 closed.remove(app);
@@ -83,9 +93,8 @@ final class OrderRunner {
     /** Whether the next write may carry it out. */
     boolean isDone(Order order) {
         if (order instanceof Order.HandOver handOver) {
-            return handOver.app() != null // It is declined.
-                    && (holding.hasNeighbourOf(handOver.app())
-                            || holding.handover().takerHasFailed());
+            return declined.contains(order)
+                    || (handOver.app() != null && holding.hasNeighbourOf(handOver.app())); // It is declined.
         } else if (order instanceof Order.Deploy deploy) {
             return holding.definitions().hasVerdict(deploy);
         } else if (order instanceof Order.Adopt adopt) {

@@ -1,10 +1,10 @@
 package lamplighter.protocol.agent.slots;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -27,6 +27,9 @@ final class TakerWait {
     /** The busiest. They must fit this box's beat, from which the taker learns of them. */
     private static final int MOST_APPS = 256;
 
+    /** The list of awake apps is a second old, and empty just after an upgrade in place. */
+    private static final Duration APPS_KNOWN_AFTER = Duration.ofMillis(1200);
+
     /** A shorter wait is usual. */
     private static final Duration NEWS_AFTER = Duration.ofSeconds(5);
 
@@ -38,7 +41,8 @@ final class TakerWait {
     private final int slot;
     private final Runnable changed;
     private final LocalTick began;
-    private final Set<AppRef> awaited;
+    private final Set<AppRef> awaited = new HashSet<>();
+    private boolean knowsItsApps;
     private Readiness.@Nullable Arriving said;
     private boolean saysNothing;
     private boolean over;
@@ -52,13 +56,24 @@ final class TakerWait {
         this.taker = taker;
         this.changed = changed;
         began = context.now();
-        awaited = ownership.apps().awake().stream()
-                .filter(app -> app.slot() == slot)
-                .limit(MOST_APPS)
-                .map(AwakeApp::app)
-                .collect(Collectors.toSet());
-        over = awaited.isEmpty();
+        over = !ownership.apps().isBusy(slot);
+        noteApps();
+        context.after(APPS_KNOWN_AFTER, () -> {
+            noteApps();
+            knowsItsApps = true;
+            if (!over) {
+                changed.run();
+            }
+        });
         look();
+    }
+
+    private void noteApps() {
+        ownership.apps().awake().stream()
+                .filter(app -> app.slot() == slot)
+                .map(AwakeApp::app)
+                .takeWhile(_ -> awaited.size() < MOST_APPS)
+                .forEach(awaited::add);
     }
 
     boolean hasLasted(Duration span) {
@@ -70,7 +85,7 @@ final class TakerWait {
         Member now = ownership.roster().member(taker.number());
         boolean mayNeverSay =
                 saysNothing || now == null || now.state() == BoxState.DRAINING || now.state() == BoxState.EVICTED;
-        over = over || unprepared().isEmpty() || (mayNeverSay && context.elapsed(began, HEAD_START));
+        over = over || (knowsItsApps && unprepared().isEmpty()) || (mayNeverSay && context.elapsed(began, HEAD_START));
         return over;
     }
 
@@ -102,7 +117,9 @@ final class TakerWait {
         return "box %s to prepare %s%s"
                 .formatted(
                         taker.box(),
-                        apps.size() == 1 ? "app " + apps.getFirst().app() : apps.size() + " apps",
+                        apps.size() == 1
+                                ? "app " + apps.getFirst().app()
+                                : apps.isEmpty() ? "its apps" : apps.size() + " apps",
                         failure().map(why -> " (%s)".formatted(why)).orElse(""));
     }
 

@@ -35,6 +35,7 @@ import lamplighter.simulator.fault.JobFault;
 import lamplighter.simulator.fault.KeeperFault;
 import lamplighter.simulator.fault.OperatorAct;
 import lamplighter.simulator.fault.Redefinition;
+import lamplighter.simulator.fault.RegistryFault;
 import lamplighter.simulator.fault.Relocation;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxSize;
@@ -184,6 +185,9 @@ public final class Trial {
             schedule.plan(random.someOf(List.of(KeeperFault.values()), random.between(1, 5)), random.between(1, 12));
         } else if (random.chance(0.25)) {
             schedule.plan(List.of(JobFault.values()), random.between(1, 4));
+        }
+        if (!fleet.costOf(SimulatedFleet.hostname(0)).fetch().isZero()) {
+            schedule.plan(List.of(RegistryFault.values()), random.between(0, 6));
         }
         fleet.runFor(FAULTY_PERIOD);
         heal();

@@ -57,6 +57,7 @@ public abstract class Checker implements History, Observer {
                         new BystandersUndisturbed(fleet, history),
                         new StartsKillNothing(fleet, history),
                         new BlameHasCause(fleet, history),
+                        new TakersAreReady(fleet, history),
                         new RightBox(fleet, history),
                         new SentOnce(fleet, history),
                         new DamageStopsServing(fleet, history),

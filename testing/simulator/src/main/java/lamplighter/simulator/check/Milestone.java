@@ -9,5 +9,6 @@ public enum Milestone {
     APP_CHANGED_SLOT,
     APP_GAVE_WAY,
     KILLED_FOR_MEMORY,
-    APP_HELD_BACK
+    APP_HELD_BACK,
+    TAKER_WAS_READY
 }

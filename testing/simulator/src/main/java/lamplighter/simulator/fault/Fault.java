@@ -5,7 +5,8 @@ import java.util.stream.Stream;
 
 /** One kind of trouble. It picks its own victim, length and strength. */
 public sealed interface Fault
-        permits BoxFault,
+        permits RegistryFault,
+                BoxFault,
                 EdgeFault,
                 PathFault,
                 StoreFault,

@@ -80,6 +80,11 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     HostedApps newHosted() {
         AppEvents unlogged = new AppEvents() {
             @Override
+            public void noticed(String app) {
+                machine.fleet.observer().noticed(agent, app);
+            }
+
+            @Override
             public void gaveWay(String app) {
                 allRuns().stream()
                         .filter(run -> run.tenure().app().name().equals(app))
@@ -87,10 +92,6 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
             }
         };
 
-        Preparer.Step fetch = (app, definition, _, ended) -> {
-            prepared.add(app.name());
-            traffic.after(random.seconds(0.001, 0.1), () -> fetch(app, definition, ended));
-        };
         var images = new Preparer.Fetch() {
             @Override
             public void fetch(
@@ -102,7 +103,8 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                 if (definition.lacksDigest()) {
                     resolved.accept(new ImageLookup.Found(latestBuild()));
                 }
-                fetch.run(app, definition, urgency, ended);
+                prepared.add(app.name());
+                traffic.after(random.seconds(0.001, 0.1), () -> ModelApps.this.fetch(app, definition, ended));
             }
 
             @Override
@@ -117,7 +119,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         var host = new AppHost(
                 this,
                 new StartQueue(machine.hardware(), traffic),
-                areReal() ? new Preparer(fetch, images, Preparer.DEFAULT_LEAD, traffic, unlogged) : null,
+                areReal() ? new Preparer(null, images, Preparer.DEFAULT_LEAD, traffic, unlogged) : null,
                 usual.start(),
                 AppHost.DEFAULT_HANG_TIMEOUT,
                 traffic,
@@ -289,7 +291,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         return "pushed-at-" + timeline.now();
     }
 
-    boolean hasImage(AppRef app, Definition definition) {
+    public boolean hasImage(AppRef app, Definition definition) {
         return Release.of(definition).canBeFetched()
                 && (machine.fleet.costOf(app.name()).fetch().isZero()
                         || machine.images.contains(imageOf(app, definition)));
@@ -300,7 +302,12 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
             failure.accept(Optional.empty());
             return;
         }
-        traffic.after(machine.fleet.costOf(app.name()).fetch(), () -> {
+        Registry registry = machine.fleet.registry();
+        traffic.after(registry.timeFor(machine.fleet.costOf(app.name())), () -> {
+            if (registry.isAway()) {
+                failure.accept(Optional.of("the registry does not answer"));
+                return;
+            }
             machine.images.add(imageOf(app, definition));
             failure.accept(
                     hasImage(app, definition) ? Optional.empty() : Optional.of("the registry has no such image"));
@@ -356,6 +363,14 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     /** Whether a run of the app became ready under this agent, at least that long ago. */
     public boolean hasMeasured(AppRef app, Duration ago) {
         return firstReadyAt.getOrDefault(app, Long.MAX_VALUE) <= timeline.now() - ago.toNanos();
+    }
+
+    /** The runs that have been ready since that time. */
+    public List<RunTenure> servingSince(long time) {
+        return allRuns().stream()
+                .filter(run -> run.readyAt() <= time)
+                .map(ModelRun::tenure)
+                .toList();
     }
 
     public Duration ageOfOldestStart() {

@@ -48,6 +48,7 @@ final class ModelRun implements AppRun {
     private RunTenure app;
     private Listener listener;
     private @Nullable Long startingSince;
+    private long readyAt = Long.MAX_VALUE;
     private boolean executing;
     private boolean fetching;
     private boolean listening;
@@ -120,6 +121,7 @@ final class ModelRun implements AppRun {
     public void startIsOver() {
         trace("is ready");
         startingSince = null;
+        readyAt = fleet.world().now();
         share.startIsOver();
         apps.noteReady(app.app());
     }
@@ -380,6 +382,10 @@ final class ModelRun implements AppRun {
             fleet.observer().stoppedInUse(apps.agent, app.slot(), app.app());
         }
         ending = true;
+    }
+
+    long readyAt() {
+        return readyAt;
     }
 
     private boolean isInUse() {

@@ -47,6 +47,9 @@ public interface Observer {
     /** A run of the app has started, and read this state. */
     default void woke(Agent agent, RunTenure app, byte @Nullable [] state) {}
 
+    /** The box expects to take the app over. */
+    default void noticed(Agent agent, String app) {}
+
     default void jobSucceeded(RunTenure run) {}
 
     /** The box has told a run to end that was neither idle nor failing. */

@@ -35,6 +35,13 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void noticed(Agent agent, String app) {
+        for (Observer observer : all) {
+            observer.noticed(agent, app);
+        }
+    }
+
+    @Override
     public void drained(Agent agent) {
         for (Observer observer : all) {
             observer.drained(agent);

@@ -26,6 +26,7 @@ public final class SimulatedFleet {
     private UnaryOperator<Object> tamperer = UnaryOperator.identity();
     private final FleetSpec spec;
     private final VirtualStore store;
+    private final Registry registry;
     private final Operator operator = new Operator(this);
     private final Observers observers = new Observers();
     private final List<BoxMachine> boxes = new ArrayList<>();
@@ -44,6 +45,7 @@ public final class SimulatedFleet {
     /** An empty bucket and no machines, so that checkers can be put in place first. */
     public SimulatedFleet(World world, FleetSpec spec) {
         this.world = world;
+        registry = new Registry(world.timeline());
         this.spec = spec;
         this.store = new VirtualStore(world, spec.quirks(), spec.maxRps(), spec.latencyScale());
     }
@@ -141,6 +143,10 @@ public final class SimulatedFleet {
 
     public FleetSpec spec() {
         return spec;
+    }
+
+    public Registry registry() {
+        return registry;
     }
 
     public VirtualStore store() {

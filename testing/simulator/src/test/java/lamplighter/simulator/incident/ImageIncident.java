@@ -1,0 +1,68 @@
+package lamplighter.simulator.incident;
+
+import static java.time.Duration.ZERO;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import lamplighter.apps.RunTenure;
+import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.AppCost;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.BoxSize;
+import lamplighter.simulator.fleet.Command;
+import lamplighter.simulator.fleet.DefinitionCommand;
+import lamplighter.simulator.fleet.FleetSpec;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.fleet.Traffic;
+import lamplighter.simulator.fleet.Workload;
+
+/** A fleet whose apps each have an image of their own, which takes 2 s to fetch, and a visitor every second. */
+abstract class ImageIncident extends Incident {
+    final List<String> failures = new ArrayList<>();
+    double longestWait;
+
+    void openWithImages(int boxes, int apps, int slots, Settings settings) {
+        build(FleetSpec.of(boxes, 2, apps, slots, settings, Set.of()));
+        var cost = new AppCost(16, seconds(0.2), ZERO, ZERO, seconds(2));
+        fleet.setWorkload(new Workload(_ -> cost, _ -> new BoxSize(1, 1000), FOR_GOOD));
+        fleet.open();
+        runFor(20);
+        IntStream.range(0, apps)
+                .mapToObj(SimulatedFleet::hostname)
+                .map(app -> deploy(app, app + ":GOOD"))
+                .toList()
+                .forEach(this::complete);
+        new Traffic(fleet, apps, apps, 0, 0, (request, answer) -> {
+            longestWait = Math.max(longestWait, secondsSince(request.sentAt()));
+            if (!(answer instanceof Answer.Served)) {
+                failures.add(request.hostname() + ": " + answer);
+            }
+        });
+        runFor(30);
+        longestWait = 0;
+    }
+
+    Command deploy(String app, String image) {
+        return fleet.operator()
+                .change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, app, Map.of("image", image)));
+    }
+
+    static List<RunTenure> runsOn(BoxMachine box) {
+        return box.agent().apps().awake();
+    }
+
+    BoxMachine boxOf(String app) {
+        return history.owner(history.catalog().app(app).slot()).agent().machine();
+    }
+
+    /** The live boxes that have that run's image. */
+    List<BoxMachine> withImageOf(RunTenure run) {
+        return fleet.boxes().stream()
+                .filter(box -> box.process().isAlive() && box.agent().apps().hasImage(run.app(), run.definition()))
+                .toList();
+    }
+}

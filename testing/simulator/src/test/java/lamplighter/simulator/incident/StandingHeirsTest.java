@@ -1,0 +1,126 @@
+package lamplighter.simulator.incident;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import lamplighter.apps.RunTenure;
+import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nine boxes in three pools have six apps each. The registry is away whenever one of them dies. */
+class StandingHeirsTest extends ImageIncident {
+    private static final int APPS = 54;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachOrphanHasAnHeirOfItsOwnInAnotherPool(boolean witnessed) {
+        openWithImages(9, APPS, APPS, witnessed ? WITNESSED : Settings.DEFAULT);
+        BoxMachine victim = owner();
+
+        List<BoxMachine> heirs = failOver(List.of(victim));
+
+        assertThat(heirs)
+                .hasSize(6)
+                .doesNotHaveDuplicates()
+                .noneMatch(heir -> heir.pool().equals(victim.pool()));
+    }
+
+    @Test
+    void anImageIsKeptOnOneOtherBox() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT);
+
+        runFor(600);
+
+        assertThat(fleet.boxes().stream().flatMap(box -> runsOn(box).stream()))
+                .hasSize(APPS)
+                .allMatch(run -> withImageOf(run).size() == 2);
+    }
+
+    @Test
+    void aLostSiteFailsOverEvenly() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT);
+
+        List<BoxMachine> heirs = failOver(pool(1));
+
+        assertThat(heirs.stream().collect(groupingBy(heir -> heir, counting())).values())
+                .hasSize(6)
+                .containsOnly(3L);
+    }
+
+    @Test
+    void heirsFollowADeployAndAMove() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT.withRebalance(false));
+        String moved = SimulatedFleet.hostname(IntStream.range(1, APPS)
+                .filter(app -> !boxOf(SimulatedFleet.hostname(app)).pool().equals(owner().pool()))
+                .findFirst()
+                .orElseThrow());
+        complete(deploy(SHOP, "new:GOOD"));
+        complete(fleet.operator().moveApp(moved, owner().name()));
+        runFor(15);
+
+        assertThat(failOver(List.of(owner()))).hasSize(7);
+    }
+
+    @Test
+    void andOneDeathAfterAnother() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT);
+
+        for (int deaths = 0; deaths < 3; deaths++) {
+            failOver(List.of(
+                    bystanders().stream().filter(this::serves).findFirst().orElseThrow()));
+            runFor(60);
+        }
+    }
+
+    @Test
+    void boxesThatJoinTakeAShare() {
+        openWithImages(3, 18, 18, Settings.DEFAULT.withRebalance(false));
+        String otherPool = allBut(owner()).getFirst().pool();
+        IntStream.range(0, 4).forEach(_ -> fleet.addBox(otherPool, 1));
+        runFor(90);
+
+        assertThat(failOver(List.of(owner()))).hasSize(6).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anHeirThatMissedAnImageInAnOutageFetchesItAfterwards() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT.withRebalance(false));
+        BoxMachine victim = owner();
+        BoxMachine heir = withImageOf(runsOn(victim).getFirst()).stream()
+                .filter(box -> box != victim)
+                .findAny()
+                .orElseThrow();
+        heir.terminate(() -> {});
+        fleet.registry().goAway(seconds(200));
+        runFor(500);
+
+        failOver(List.of(victim));
+    }
+
+    /** Returns each orphan's heir, once all have started again. */
+    private List<BoxMachine> failOver(List<BoxMachine> victims) {
+        List<RunTenure> orphans =
+                victims.stream().flatMap(box -> runsOn(box).stream()).toList();
+        Map<RunTenure, List<BoxMachine>> prepared = Maps.toMap(orphans, this::withImageOf);
+        fleet.registry().goAway(seconds(12));
+        victims.forEach(BoxMachine::powerOff);
+        runFor(11);
+
+        assertThat(orphans).allSatisfy(orphan -> {
+            BoxMachine heir = boxOf(orphan.app().name());
+            assertThat(heir).isIn(prepared.get(orphan)).isNotIn(victims);
+            assertThat(heir.agent().apps().servingSince(fleet.world().now()))
+                    .anyMatch(run -> run.app().equals(orphan.app()));
+        });
+        return orphans.stream().map(orphan -> boxOf(orphan.app().name())).toList();
+    }
+}
