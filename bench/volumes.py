@@ -148,7 +148,9 @@ class Volume:
             with self.saving:
                 self.saved = news["changes"]
                 self.saving.notify_all()
-        else:
+        elif kind == "Wanted":
+            self.site.send("Save", handle=self.handle, changes=news["changes"])
+        elif kind != "Throttled":
             self.news.put((kind, news))
 
     def write(self, statement: str, *values: int) -> None:

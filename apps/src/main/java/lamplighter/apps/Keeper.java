@@ -50,6 +50,9 @@ public interface Keeper {
 
         void saved(long mark);
 
+        /** Packets of its run wait for that many changes. */
+        void wanted(long changes);
+
         /** The bucket has refused one of its puts for want of capacity. The keeper sends that again by itself. */
         void throttled();
 

@@ -323,6 +323,12 @@ public final class LoadedVolume {
         }
 
         @Override
+        public void wanted(long changes) {
+            wanted = Math.max(wanted, changes);
+            askForSave();
+        }
+
+        @Override
         public void throttled() {
             if (holder != null) {
                 holder.wasThrottled(askedAt);

@@ -29,6 +29,12 @@ public sealed interface FromKeeper {
     /** That many changes are in the bucket. It also follows the saves that the keeper makes unasked. */
     record Saved(int handle, long changes, long mark) implements FromKeeper {}
 
+    /** Packets wait for that many changes. It takes a {@code Save} to send them soon, so that all saves have their turns in one budget. */
+    record Wanted(int handle, long changes) implements FromKeeper {}
+
+    /** The bucket has refused a request for want of capacity. The keeper sends it again by itself. */
+    record Throttled(int handle) implements FromKeeper {}
+
     /** As ordered, or because the namespace has gone. The last save has begun, and is done once a {@link Saved} covers these changes. */
     record Unmounted(int handle, long changes) implements FromKeeper {}
 

@@ -23,12 +23,14 @@ public final class Keeper {
 
     private final Buckets buckets;
     private final DiskCache cache;
+    private final Allowance.Pools memory;
     private final Consumer<FromKeeper> out;
     private final Map<Integer, KeptVolume> volumes = new ConcurrentHashMap<>();
     private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
 
     /** @param out called on many threads, and must not block */
-    public Keeper(Buckets buckets, DiskCache cache, Consumer<FromKeeper> out) {
+    public Keeper(Buckets buckets, DiskCache cache, long heapBytes, Consumer<FromKeeper> out) {
+        memory = new Allowance.Pools(heapBytes);
         this.buckets = buckets;
         this.cache = cache;
         this.out = out;
@@ -70,8 +72,10 @@ public final class Keeper {
             }
             var id = new VolumeId(order.volume());
             loop = new Loop("volume-" + order.handle());
-            var store = new VolumeStore(buckets.context(order.bucket(), loop), id);
-            var volume = new KeptVolume(order, loop, store, cache.open(id), this::isLeaseRunning, this::tell);
+            var store = new VolumeStore(
+                    buckets.context(order.bucket(), loop, () -> tell(new FromKeeper.Throttled(order.handle()))), id);
+            var volume = new KeptVolume(
+                    order, loop, store, cache.open(id), memory.newAllowance(), this::isLeaseRunning, this::tell);
             volumes.put(order.handle(), volume);
             volume.start();
         } catch (IOException | IllegalArgumentException e) {

@@ -55,7 +55,7 @@ public final class KeeperCommand implements Callable<Integer> {
         Events events = (_, message) -> LOG.log(Level.INFO, message);
         var pipe = new MessagePipe<FromKeeper>(0, 1);
         try (var client = new BucketClient(bucket.config(), events)) {
-            var keeper = new Keeper(client, openCache(), pipe::send);
+            var keeper = new Keeper(client, openCache(), Runtime.getRuntime().maxMemory(), pipe::send);
             pipe.open(ToKeeper.class, keeper::obey);
             pipe.broken().join();
         }

@@ -44,6 +44,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private final ToKeeper.Load load;
     private final Loop loop;
     private final Shelf shelf;
+    private final Allowance allowance;
     private final Loader loader;
     private final Consumer<FromKeeper> out;
     private final int handle;
@@ -53,7 +54,6 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private ToKeeper.@Nullable Mount nextMount;
     private @Nullable Mounting mounting;
     private @Nullable PacketGate gate;
-    private @Nullable Runnable awaitingRoom;
 
     /** The most that was asked to be saved before the opening, or -1. */
     private long wantedEarly = -1;
@@ -70,11 +70,13 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             Loop loop,
             VolumeStore store,
             Shelf shelf,
+            Allowance allowance,
             BooleanSupplier leaseRunning,
             Consumer<FromKeeper> out) {
         this.load = load;
         this.loop = loop;
         this.shelf = shelf;
+        this.allowance = allowance;
         this.out = out;
         handle = load.handle();
         loader = new Loader(store, shelf, leaseRunning, this);
@@ -121,6 +123,8 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     public void loaded(Loader.@Nullable Loaded now) {
         loaded = now;
         if (now != null) {
+            now.index().tree().shareMemory(allowance::mostForTree);
+            account(now.index().tree());
             tell(new FromKeeper.Loaded(handle));
             mountNext();
         }
@@ -142,7 +146,11 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (wantedEarly >= 0) {
             save(wantedEarly);
         }
-        offerRoom();
+    }
+
+    @Override
+    public boolean reserve(long treeBytes) {
+        return allowance.reserve(treeBytes);
     }
 
     @Override
@@ -172,7 +180,8 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     public void gate(String network) throws IOException {
         Optional.ofNullable(gate).ifPresent(PacketGate::close);
         Progress progress = requireNonNull(loaded).index().tree().progress();
-        gate = new PacketGate(network, loop, progress::written, this::save);
+        gate = new PacketGate(
+                network, loop, progress::written, changes -> tell(new FromKeeper.Wanted(handle, changes)));
         tellGate();
     }
 
@@ -250,6 +259,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             Volume volume = saver.volume();
             counters.setSaved(volume.saved());
             tellGate();
+            Optional.ofNullable(loaded).ifPresent(now -> account(now.index().tree()));
             tell(new FromKeeper.Saved(handle, volume.saved(), volume.mark().sequence()));
             if (volume.saved() >= closingAt) {
                 end(Cause.CLOSED, "as ordered");
@@ -264,31 +274,28 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             if (saver != null) {
                 saver.changed();
             }
+            account(loaded.index().tree());
         }
     }
 
     @Override
     public boolean hasRoom() {
-        return saver != null
-                ? saver.hasRoom()
-                : loaded == null || loaded.index().tree().unsentBytes() < MOST_UNOPENED_BYTES;
-    }
-
-    @Override
-    public void awaitRoom(Runnable task) {
-        awaitingRoom = task;
-        offerRoom();
-    }
-
-    private void offerRoom() {
-        Runnable task = awaitingRoom;
-        if (task != null && saver != null) {
-            awaitingRoom = null;
-            saver.volume().awaitRoom(task);
-        } else if (task != null && hasRoom()) {
-            awaitingRoom = null;
-            task.run();
+        if (loaded == null) {
+            return true;
         }
+        Tree tree = loaded.index().tree();
+        account(tree);
+        return allowance.transit().mayGrow()
+                && (saver != null ? saver.hasRoom() : tree.unsentBytes() < MOST_UNOPENED_BYTES && !tree.isCrowded());
+    }
+
+    private void account(Tree tree) {
+        if (hasEnded) {
+            return;
+        }
+        long uploading = saver == null ? 0 : saver.volume().unsentBytes();
+        allowance.tree().set(Allowance.LEAST_BYTES + tree.usage().memory());
+        allowance.transit().set(tree.unsentBytes() + uploading + (mounting == null ? 0 : mounting.awaitedBytes()));
     }
 
     private long changes() {
@@ -336,6 +343,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         }
         loader.close();
         shelf.close();
+        allowance.release();
         if (saver != null && cause == Cause.CLOSED) {
             saver.closeAndTidy(loop::stop);
             loop.after(LONGEST_TIDYING, loop::stop);

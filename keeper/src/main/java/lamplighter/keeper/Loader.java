@@ -20,6 +20,7 @@ import lamplighter.volume.Volume;
 import lamplighter.volume.VolumeStore;
 import lamplighter.volume.tree.Damage;
 import lamplighter.volume.tree.Index;
+import lamplighter.volume.tree.Piece;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * opening found. Otherwise it is read again, unless an app has seen it.
  */
 final class Loader {
+    /** An extent takes twice its stored size, and a file with a short name about five times. */
+    private static final long MEMORY_PER_INDEX_BYTE = 5;
+
     /** A tree, and the means to read its files. */
     record Loaded(Index index, VolumeObjects objects, HotObjects hot) {}
 
@@ -35,6 +39,9 @@ final class Loader {
         void loaded(@Nullable Loaded loaded);
 
         void opened(Volume volume, Loaded loaded);
+
+        /** False if the keeper has no memory for a tree of about that size. */
+        boolean reserve(long treeBytes);
 
         /** Whether anybody has used the tree. */
         boolean isInUse();
@@ -147,7 +154,12 @@ final class Loader {
         root = wanted;
         objects = reader;
         try {
-            reader.read(Index.layersOf(wanted), layers -> {
+            List<Piece> pieces = Index.layersOf(wanted);
+            if (!listener.reserve(MEMORY_PER_INDEX_BYTE * Piece.extentOf(pieces))) {
+                listener.end(Cause.FAILED, "the box's other volumes leave no memory for its index");
+                return;
+            }
+            reader.read(pieces, layers -> {
                 Index index;
                 try {
                     index = Index.read(wanted, layers, Loader::now);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import lamplighter.keeper.fuse.Backing;
@@ -25,9 +26,6 @@ final class Mounting implements Backing {
 
         boolean hasRoom();
 
-        /** Runs the task once little enough waits to be uploaded, which may be at once. */
-        void awaitRoom(Runnable task);
-
         /** Holds the packets of that network namespace, in place of any earlier run's. */
         void gate(String network) throws IOException;
 
@@ -38,12 +36,15 @@ final class Mounting implements Backing {
         void unmount();
     }
 
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(10);
+
     private final ToKeeper.Mount order;
     private final Loader.Loaded loaded;
     private final Loop loop;
     private final Host host;
     private final Tree tree;
     private @Nullable Session session;
+    private long awaitedBytes;
     private boolean isClosed;
 
     Mounting(ToKeeper.Mount order, Loader.Loaded loaded, Loop loop, Host host) {
@@ -83,6 +84,19 @@ final class Mounting implements Backing {
         }
     }
 
+    private void whenRoom(Runnable task) {
+        if (isClosed || host.hasRoom()) {
+            loop.execute(task);
+        } else {
+            loop.after(LOOK_AGAIN, () -> whenRoom(task));
+        }
+    }
+
+    /** The size of the reads that wait for the bucket. */
+    long awaitedBytes() {
+        return awaitedBytes;
+    }
+
     private void proceed(Seeding seeding) {
         if (isClosed) {
             return;
@@ -91,7 +105,7 @@ final class Mounting implements Backing {
             boolean hasMore = seeding.step();
             host.changed();
             if (hasMore) {
-                host.awaitRoom(() -> loop.execute(() -> proceed(seeding)));
+                whenRoom(() -> proceed(seeding));
             } else {
                 if (order.network() != null) {
                     host.gate(order.network());
@@ -117,7 +131,11 @@ final class Mounting implements Backing {
 
     @Override
     public void fetch(List<Piece> pieces, ByteBuffer out, Runnable filled) {
-        loaded.objects().fetch(pieces, out, filled);
+        awaitedBytes += out.capacity();
+        loaded.objects().fetch(pieces, out, () -> {
+            awaitedBytes -= out.capacity();
+            filled.run();
+        });
     }
 
     @Override

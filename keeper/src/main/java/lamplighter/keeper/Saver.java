@@ -36,6 +36,10 @@ final class Saver implements Contents, ObjectSink {
     private final Runnable saved;
     private Rewrite.Effort effort = Rewrite.Effort.PATIENT;
     private long wanted;
+
+    /** What the tree took of memory when cleaning last had nothing to do. */
+    private long tidyAt;
+
     private boolean isSaving;
     private boolean isCleaning;
     private boolean isClosed;
@@ -82,12 +86,17 @@ final class Saver implements Contents, ObjectSink {
     /** Whether the app may go on. Cleaning is under way or planned whenever it is what they wait for. */
     boolean hasRoom() {
         long allowed = Math.max(tree.quota().bytes(), tree.usage().bytes());
-        return volume.hasRoom() && (tree.storedBytes() - SPARE_STORED_BYTES) / 2 <= allowed;
+        return volume.hasRoom()
+                && !(isCleaning && tree.isCrowded())
+                && (tree.storedBytes() - SPARE_STORED_BYTES) / 2 <= allowed;
     }
 
     /** Call it after anything that may have changed the tree. */
     void changed() {
         tree.flush(this);
+        if (tree.isCrowded() && Math.abs(tree.usage().memory() - tidyAt) > tree.mostMemory() / 64) {
+            clean();
+        }
         if (changes() > volume.saved()) {
             planUpkeep();
         }
@@ -138,8 +147,12 @@ final class Saver implements Contents, ObjectSink {
 
     /** One step at a time, until there is no more to gain. */
     private void clean() {
-        Rewrite rewrite = isCleaning || isClosed ? null : Rewrite.plan(tree, effort);
+        if (isCleaning || isClosed) {
+            return;
+        }
+        Rewrite rewrite = Rewrite.plan(tree, effort, this);
         if (rewrite == null) {
+            tidyAt = tree.usage().memory();
             return;
         }
         isCleaning = true;

@@ -76,7 +76,7 @@ final class VolumeObjects {
 
     /** Fills the pieces from wherever they are, and hands over the bytes. */
     void read(List<Piece> pieces, Consumer<byte[]> reply) {
-        var out = ByteBuffer.allocate(pieces.stream().mapToInt(Piece::length).sum());
+        var out = ByteBuffer.allocate(Piece.extentOf(pieces));
         fetch(fillFromCache(pieces, out), out, () -> reply.accept(out.array()));
     }
 

@@ -44,7 +44,8 @@ class KeeperFaultsIT {
                                 Dialect.PLAIN,
                                 System.getenv()),
                         (_, _) -> {})) {
-            collector.execute(() -> collect(new VolumeStore(client.context(null, collector), new VolumeId(VOLUME))));
+            collector.execute(
+                    () -> collect(new VolumeStore(client.context(null, collector, () -> {}), new VolumeId(VOLUME))));
             for (int run = 0; run < RUNS; run += 3) {
                 pauseOvertakeAndKill(store, run % 2 == 0 ? "wal" : "delete");
             }

@@ -42,8 +42,9 @@ final class Machine implements AutoCloseable {
     }
 
     /** With a keeper in this JVM. */
-    Machine(MemoryBucket bucket) throws IOException {
-        this((cache, news) -> new Keeper((_, loop) -> bucket.context(loop), new DiskCache(cache, 1 << 30), news)::obey);
+    Machine(MemoryBucket bucket, long heapBytes) throws IOException {
+        this((cache, news) ->
+                new Keeper((_, loop, _) -> bucket.context(loop), new DiskCache(cache, 1 << 30), heapBytes, news)::obey);
     }
 
     Machine(Starter starter) throws IOException {

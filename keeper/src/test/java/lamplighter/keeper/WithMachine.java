@@ -28,7 +28,11 @@ abstract class WithMachine {
     }
 
     final Machine newMachine(MemoryBucket its) throws IOException {
-        machines.add(new Machine(its));
+        return newMachine(its, 4L << 30);
+    }
+
+    final Machine newMachine(MemoryBucket its, long heapBytes) throws IOException {
+        machines.add(new Machine(its, heapBytes));
         return machines.getLast();
     }
 

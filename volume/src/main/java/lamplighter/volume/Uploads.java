@@ -80,6 +80,10 @@ final class Uploads {
         return !toDelete.isEmpty();
     }
 
+    long unsentBytes() {
+        return unsentBytes;
+    }
+
     boolean hasRoom() {
         return unsent.size() < MOST_UNSENT && unsentBytes < MOST_UNSENT_BYTES;
     }

@@ -150,6 +150,11 @@ public final class Volume implements Version {
         return uploads.hasRoom();
     }
 
+    /** How much waits in memory to be uploaded. */
+    public long unsentBytes() {
+        return uploads.unsentBytes();
+    }
+
     /** Runs the task once there is room, or the volume has ended. */
     public void awaitRoom(Runnable task) {
         if (hasRoom() || ending != null) {

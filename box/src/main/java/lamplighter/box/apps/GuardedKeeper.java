@@ -55,6 +55,8 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
                 case FromKeeper.Mounted _ -> listener.mounted();
                 case FromKeeper.Unmounted unmounted -> listener.unmounted(unmounted.changes());
                 case FromKeeper.Saved saved -> listener.saved(saved.mark());
+                case FromKeeper.Wanted wanted -> listener.wanted(wanted.changes());
+                case FromKeeper.Throttled _ -> listener.throttled();
                 case FromKeeper.Status status -> listener.measured(status.memoryBytes());
                 case FromKeeper.Ended ended -> listener.ended(causeOf(ended), ended.reason());
                 default -> {} // For the guard.

@@ -149,7 +149,14 @@ final class VolumeBox implements AutoCloseable {
         private final List<FromKeeper> news = new CopyOnWriteArrayList<>();
 
         private Volume(String name) {
-            handle = ask(() -> guard.volumes().load(name, null, 0, news::add));
+            handle = ask(() -> guard.volumes().load(name, null, 0, this::hear));
+        }
+
+        private void hear(FromKeeper said) {
+            news.add(said);
+            if (said instanceof FromKeeper.Wanted wanted) {
+                send(new ToKeeper.Save(wanted.handle(), wanted.changes()));
+            }
         }
 
         void send(ToKeeper order) {

@@ -65,11 +65,11 @@ public final class BucketClient implements Buckets, AutoCloseable {
 
     /** The volume gets a fair share of the transfers. */
     @Override
-    public Context context(@Nullable String bucket, Scheduler scheduler) {
+    public Context context(@Nullable String bucket, Scheduler scheduler, Runnable throttled) {
         StoreConfig config = bucket == null ? own : at(bucket, own.bucket().endpoint());
         Lanes its = lanes.computeIfAbsent(
                 config.bucket(), _ -> new Lanes(new Lane(headsLoop, config), new Lane(transfersLoop, config)));
-        return new Context(scheduler, new Share(its, scheduler), random, events);
+        return new Context(scheduler, new Share(its, scheduler, throttled), random, events);
     }
 
     @Override
@@ -91,8 +91,10 @@ public final class BucketClient implements Buckets, AutoCloseable {
         private final Lane heads;
         private final Lane transfers;
         private final Executor replies;
+        private final Runnable throttled;
 
-        Share(Lanes lanes, Executor replies) {
+        Share(Lanes lanes, Executor replies, Runnable throttled) {
+            this.throttled = throttled;
             heads = lanes.heads();
             transfers = lanes.transfers();
             this.replies = replies;
@@ -124,7 +126,12 @@ public final class BucketClient implements Buckets, AutoCloseable {
                 BiConsumer<Bucket, Consumer<R>> send,
                 Consumer<R> reply,
                 Consumer<Failure> unsent) {
-            Consumer<R> answer = result -> replies.execute(() -> reply.accept(result));
+            Consumer<R> answer = result -> replies.execute(() -> {
+                if (result instanceof Failure failure && failure.kind() == Failure.Kind.THROTTLED) {
+                    throttled.run();
+                }
+                reply.accept(result);
+            });
             try {
                 if (VolumeId.isHeadKey(key)) {
                     heads.loop().execute(() -> send.accept(heads.bucket(), answer));

@@ -30,6 +30,7 @@ public final class PacketGate implements Loop.Source {
     private final Deque<Held> held = new ArrayDeque<>();
 
     private long saved = -1;
+    private long asked;
     private long lastChange = Long.MAX_VALUE;
     private boolean isClosed;
 
@@ -58,7 +59,6 @@ public final class PacketGate implements Loop.Source {
     @Override
     public void ready() {
         long changes = written.getAsLong();
-        boolean isAsked = !held.isEmpty() && held.getLast().changes() == changes;
         for (int i = 0; i < MOST_AT_ONCE && queue.next() instanceof PacketQueue.Packet packet; i++) {
             if (packet.isBareAck() && changes > saved) {
                 queue.pass(packet.id());
@@ -70,9 +70,6 @@ public final class PacketGate implements Loop.Source {
             }
         }
         release();
-        if (!held.isEmpty() && !isAsked) {
-            save.accept(held.getLast().changes());
-        }
     }
 
     /** So many changes are in the bucket. */
@@ -106,6 +103,11 @@ public final class PacketGate implements Loop.Source {
         }
         if (last != null) {
             queue.passUpTo(last.id());
+        }
+        // One question for each save, however many packets come.
+        if (!held.isEmpty() && saved >= asked) {
+            asked = held.getLast().changes();
+            save.accept(asked);
         }
     }
 

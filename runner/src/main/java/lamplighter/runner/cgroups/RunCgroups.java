@@ -28,11 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class RunCgroups implements Enclosures {
     private static final System.Logger LOG = System.getLogger(RunCgroups.class.getName());
 
-    /** A tool would inherit the guard's rank, for the CPU and when memory is short. */
-    private static final String ENTER_BACKGROUND = """
+    private static final String ENTER = """
             while [ "$1" != -- ]; do echo 0 >"$1" || exit 126; shift; done
             shift
-            echo 1000 >/proc/self/oom_score_adj
+            %s
             exec "$@"
             """;
 
@@ -81,12 +80,22 @@ public final class RunCgroups implements Enclosures {
 
     /** It makes the cgroup at the first call. */
     @Override
-    public synchronized List<String> inBackground(Urgency urgency) {
+    public List<String> inBackground(Urgency urgency) {
         Cgroup tools = box.child("tools-" + urgency.name().toLowerCase(Locale.ROOT));
-        var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER_BACKGROUND, "sh"));
+        // A tool would inherit the guard's rank, for the CPU and when memory is short.
+        return entering(tools, CpuShares.weightOf(urgency), "echo 1000 >/proc/self/oom_score_adj");
+    }
+
+    @Override
+    public List<String> forKeeper() {
+        return entering(box.child("keeper"), Cgroup.USUAL_WEIGHT, "");
+    }
+
+    private synchronized List<String> entering(Cgroup tools, int weight, String then) {
+        var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER.formatted(then), "sh"));
         try {
             if (Files.notExists(Path.of(tools.unified()))) {
-                tools.create().setCpuWeight(CpuShares.weightOf(urgency));
+                tools.create().setCpuWeight(weight);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

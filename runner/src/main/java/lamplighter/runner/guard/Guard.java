@@ -161,7 +161,7 @@ final class Guard {
         stranded = cgroup != null ? StrandedSockets.watch(cgroup, data, fence::isFrozen, fence::sendsFreely) : null;
         var arguments = new ArrayList<>(keeperArguments);
         arguments.add("--cache=" + data.resolve("volume-cache"));
-        volumes = new Volumes(arguments, news -> agent.send(new ToAgent.OfKeeper(news)));
+        volumes = new Volumes(enclosures, arguments, news -> agent.send(new ToAgent.OfKeeper(news)));
         Supplier<Duration> thawedTime = fence::thawedTime;
         runsThread.execute(() -> {
             runs = new Runs(runner, enclosures, stranded, runsThread, thawedTime, agent::send);

@@ -16,6 +16,11 @@ public interface Enclosures {
         return List.of();
     }
 
+    /** The same for the keeper. It gets as much CPU as all the runs together, so neither side can starve the other. */
+    default List<String> forKeeper() {
+        return List.of();
+    }
+
     /** Keeps a busy agent from starving what runs in them. Returns what ends that, which is to be run once. */
     default Runnable reserveCpu() {
         return () -> {};

@@ -26,8 +26,8 @@ final class KeeperProcess {
     private static final int MOST_UNANSWERED_AT_FIRST = 120;
 
     /**
-     * The kernel kills it with the guard, even if it is stopped. It works for apps, so it ranks below the agent: 15 is from the guard's
-     * nice value. Its own session has as much weight as all the apps together.
+     * The kernel kills it with the guard, even if it is stopped. It works for apps, so it ranks below the agent, also where cgroups do
+     * not share out the CPU: 15 is from the guard's nice value.
      */
     private static final List<String> PREFIX = List.of("setpriv", "--pdeathsig=KILL", "nice", "-n", "15");
 

@@ -3,6 +3,7 @@ package lamplighter.runner.volumes;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import lamplighter.node.ProtocolThread;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.runner.run.Enclosures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ public final class Volumes {
     private static final Duration RESTART_GAP = Duration.ofSeconds(5);
 
     private final Scheduler thread = new ProtocolThread("volumes");
+    private final Enclosures enclosures;
     private final List<String> arguments;
     private final Consumer<FromKeeper> agent;
 
@@ -60,7 +63,8 @@ public final class Volumes {
     }
 
     /** @param arguments of {@code lamplighter keeper} */
-    public Volumes(List<String> arguments, Consumer<FromKeeper> agent) {
+    public Volumes(Enclosures enclosures, List<String> arguments, Consumer<FromKeeper> agent) {
+        this.enclosures = enclosures;
         this.arguments = arguments;
         this.agent = agent;
     }
@@ -143,16 +147,17 @@ public final class Volumes {
         if (keeper != null || launcher == null || isClosed) {
             return;
         }
-        var command = new ArrayList<>(List.of(launcher, "keeper"));
-        command.addAll(arguments);
         startedAt = thread.now();
         try {
+            var command = new ArrayList<>(enclosures.forKeeper());
+            command.addAll(List.of(launcher, "keeper"));
+            command.addAll(arguments);
             keeper = new KeeperProcess(command, thread, this::heard, this::lost);
             tellLease();
             if (moved != null) {
                 tell(moved);
             }
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             lost("no keeper could be started: " + e.getMessage());
         }
     }

@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import lamplighter.volume.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One step of cleaning: the live bytes of some packs move into one new pack, and the old ones are dropped. It takes packs that are
- * under half live, and small ones. Its caller reads the pieces and stores them while the app goes on. Files are pointed at the new pack
+ * One step of cleaning: bytes move into one new pack. They are the live ones of packs that are small or under half live, which are then
+ * dropped, or ranges that updates in place have cut into many extents. Its caller reads the pieces and stores them while the app goes on. Files are pointed at the new pack
  * only once that has landed, so no save ever waits for cleaning, and whatever the app has overwritten meanwhile stays overwritten.
  */
 public final class Rewrite {
@@ -32,28 +33,46 @@ public final class Rewrite {
         }
     }
 
-    private record Move(RegularFile file, long start, Piece piece) {}
+    /** @param piece null for zeros that {@code fallocate} set aside */
+    private record Move(
+            RegularFile file,
+            long start,
+            long span,
+            int position,
+            @Nullable Piece piece) {}
 
     private final Contents contents;
     private final List<Move> moves = new ArrayList<>();
     private int size;
 
-    private Rewrite(Tree tree, BitSet handles) {
+    private Rewrite(Tree tree) {
         contents = tree.contents;
-        for (Inode inode : tree.inodes.all()) {
-            if (inode instanceof RegularFile file) {
-                file.extents.visit(0, Long.MAX_VALUE, (start, span) -> {
-                    if (handles.get(Span.handle(span))) {
-                        moves.add(new Move(file, start, contents.pin(span, size)));
-                        size += Span.length(span);
-                    }
-                });
-            }
-        }
     }
 
     /** The most useful step, or null if the tree is tidy enough. */
-    public static @Nullable Rewrite plan(Tree tree, Effort effort) {
+    public static @Nullable Rewrite plan(Tree tree, Effort effort, ObjectSink sink) {
+        boolean isCrowded = tree.isCrowded();
+        Rewrite rewrite = isCrowded ? ofFragments(tree) : null;
+        if (isCrowded && rewrite == null && tree.contents.freshLive() > 0) {
+            tree.contents.seal();
+            tree.flush(sink);
+            rewrite = ofFragments(tree);
+        }
+        if (rewrite == null) {
+            rewrite = ofPacks(tree, effort);
+        }
+        return rewrite == null && !isCrowded && tree.usage.isFragmented() ? ofFragments(tree) : rewrite;
+    }
+
+    private static @Nullable Rewrite ofFragments(Tree tree) {
+        var rewrite = new Rewrite(tree);
+        for (Fragments.Run run : Fragments.best(tree)) {
+            run.file().extents.visit(run.from(), run.to(), (start, span) -> rewrite.add(run.file(), start, span));
+        }
+        return rewrite.moves.isEmpty() ? null : rewrite;
+    }
+
+    private static @Nullable Rewrite ofPacks(Tree tree, Effort effort) {
         Packs packs = tree.contents.packs;
         boolean isWasteful = packs.storedBytes - packs.liveBytes > Math.max(effort.deadBytes, packs.liveBytes * 3 / 4);
         var chosen = new ArrayList<Pack>();
@@ -77,12 +96,28 @@ public final class Rewrite {
                 room -= pack.live;
             }
         }
-        return new Rewrite(tree, handles);
+        var rewrite = new Rewrite(tree);
+        for (Inode inode : tree.inodes.all()) {
+            if (inode instanceof RegularFile file) {
+                file.extents.visit(0, Long.MAX_VALUE, (start, span) -> {
+                    if (handles.get(Span.handle(span))) {
+                        rewrite.add(file, start, span);
+                    }
+                });
+            }
+        }
+        return rewrite;
     }
 
-    /** What the new pack is made of. */
+    private void add(RegularFile file, long start, long span) {
+        moves.add(
+                new Move(file, start, span, size, Span.handle(span) == Packs.ZEROS ? null : contents.pin(span, size)));
+        size += Span.length(span);
+    }
+
+    /** What the new pack is made of. What lies between them is zeros. */
     public List<Piece> pieces() {
-        return moves.stream().map(Move::piece).toList();
+        return moves.stream().map(Move::piece).filter(Objects::nonNull).toList();
     }
 
     /** The new pack has landed as that object. */
@@ -91,13 +126,11 @@ public final class Rewrite {
         contents.packs.stored(made, object);
         made.pins++;
         for (Move move : moves) {
-            Piece piece = move.piece();
-            Pack old = contents.packs.of(piece.object());
             var unchanged = new ExtentList();
             // No write ever points at an old pack, and the pin has kept its handle from being given to another.
-            move.file().extents.visit(move.start(), move.start() + piece.length(), (start, span) -> {
-                if (Span.handle(span) == old.handle) {
-                    int offset = piece.position() + (int) (start - move.start());
+            move.file().extents.visit(move.start(), move.start() + Span.length(move.span()), (start, span) -> {
+                if (Span.handle(span) == Span.handle(move.span())) {
+                    int offset = move.position() + (int) (start - move.start());
                     unchanged.add(start, Span.of(made.handle, offset, Span.length(span)));
                 }
             });
@@ -105,7 +138,6 @@ public final class Rewrite {
                     contents.replace(move.file(), start, start + Span.length(span), ExtentList.of(start, span)));
         }
         contents.packs.unpin(made);
-        moves.forEach(
-                move -> contents.packs.unpin(contents.packs.of(move.piece().object())));
+        pieces().forEach(piece -> contents.packs.unpin(contents.packs.of(piece.object())));
     }
 }

@@ -31,6 +31,7 @@ public final class Tree {
     private final FileData data = new FileData(this);
     private final LongSupplier clock;
     private Quota quota = new Quota(1, 1);
+    private LongSupplier sharedMemory = () -> Long.MAX_VALUE / 4;
 
     /** What a rename does about a name that exists. */
     public enum Renaming {
@@ -86,6 +87,21 @@ public final class Tree {
         quota = newQuota;
     }
 
+    /** @param most what its neighbours leave it. Beyond that it gets no new names, and beyond twice that no writes. */
+    public void shareMemory(LongSupplier most) {
+        sharedMemory = most;
+    }
+
+    /** The most that it may take. */
+    public long mostMemory() {
+        return Math.min(quota.memory(), 2 * sharedMemory.getAsLong());
+    }
+
+    /** Whether writes will soon be refused for want of memory, unless extents are joined. */
+    public boolean isCrowded() {
+        return usage.memory() > mostMemory() / 8 * 7;
+    }
+
     public long now() {
         return clock.getAsLong();
     }
@@ -121,7 +137,7 @@ public final class Tree {
 
     private void addFor(Folder folder, Inode made, Owner owner) throws Refusal {
         Refusal.when(usage.files() >= quota.files(), ENOSPC);
-        requireRoom(0, 1);
+        requireRoomForName();
         add(made, (folder.mode & Inode.SET_GID) == 0 ? owner : new Owner(owner.uid(), folder.gid));
     }
 
@@ -129,7 +145,7 @@ public final class Tree {
         Refusal.when(inode instanceof Folder, EPERM);
         requireVacant(folder, name);
         Refusal.when(usage.names >= quota.files(), ENOSPC);
-        requireRoom(0, 1);
+        requireRoomForName();
         bind(folder, name, inode);
     }
 
@@ -216,7 +232,12 @@ public final class Tree {
     /** @param slack how many times the quota is allowed */
     void requireRoom(long moreBytes, int slack) throws Refusal {
         Refusal.when(moreBytes > 0 && moreBytes > quota.bytes() * slack - usage.bytes, ENOSPC);
-        Refusal.when(usage.memory() > quota.memory() * slack, ENOSPC);
+        Refusal.when(usage.memory() > mostMemory() * slack, ENOSPC);
+    }
+
+    private void requireRoomForName() throws Refusal {
+        requireRoom(0, 1);
+        Refusal.when(usage.memory() > sharedMemory.getAsLong(), ENOSPC);
     }
 
     private static void requireVacant(Folder folder, String name) throws Refusal {

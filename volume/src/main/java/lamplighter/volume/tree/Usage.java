@@ -5,6 +5,12 @@ public final class Usage {
     private static final int MEMORY_PER_INODE = 160;
     private static final int MEMORY_PER_NAME = 120;
 
+    /** Cleaning keeps the extents of a large volume this long on average, so that its index is quick to load. */
+    static final int BYTES_PER_EXTENT = 32 << 10;
+
+    /** So many take 2 MB of an index, and 50 ms to read. */
+    private static final int HARMLESS_EXTENTS = 1 << 18;
+
     long bytes;
     long extents;
     int inodes;
@@ -19,6 +25,10 @@ public final class Usage {
 
     public int files() {
         return Math.max(inodes, names);
+    }
+
+    boolean isFragmented() {
+        return extents - inodes > Math.max(HARMLESS_EXTENTS, bytes / BYTES_PER_EXTENT);
     }
 
     /** About what the tree takes of the heap, without the data that is not yet in the bucket. */

@@ -167,7 +167,7 @@ class IndexTest {
     }
 
     private void beginCleaning() {
-        Rewrite rewrite = Rewrite.plan(stored.tree, Rewrite.Effort.THOROUGH);
+        Rewrite rewrite = Rewrite.plan(stored.tree, Rewrite.Effort.THOROUGH, stored);
         if (rewrite != null) {
             isCleaning = true;
             underWay.add(() -> {

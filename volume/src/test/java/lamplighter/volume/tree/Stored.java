@@ -46,7 +46,7 @@ final class Stored implements ObjectSink {
     }
 
     byte[] bytes(List<Piece> pieces) {
-        var out = ByteBuffer.allocate(pieces.stream().mapToInt(Piece::length).sum());
+        var out = ByteBuffer.allocate(Piece.extentOf(pieces));
         fill(pieces, out);
         return out.array();
     }
@@ -76,7 +76,7 @@ final class Stored implements ObjectSink {
 
     /** One step. False if there was nothing to do. */
     boolean clean() {
-        Rewrite rewrite = Rewrite.plan(tree, Rewrite.Effort.THOROUGH);
+        Rewrite rewrite = Rewrite.plan(tree, Rewrite.Effort.THOROUGH, this);
         if (rewrite != null) {
             rewrite.apply(add(bytes(rewrite.pieces())));
             tree.flush(this);
