@@ -97,7 +97,7 @@ def _first_effect() -> float:
     """When the run could first act. A container may begin before that, so it sends a packet and a call, and notes the first answer."""
     if "AUDIT_LOG" in os.environ:
         return time.time()
-    with open("/etc/resolv.conf", encoding="ascii") as settings:
+    with open("/etc/resolv.conf", encoding="latin-1") as settings:
         name_server = settings.read().split()[1]
     with socket.socket() as packet, _ask_state("GET") as call:
         packet.setblocking(False)
