@@ -44,14 +44,14 @@ final class Collector {
         });
     }
 
-    void deleteWhere(Predicate<String> isGarbage, Runnable done) {
+    void deleteWhere(Predicate<String> isGarbage, int atOnce, Runnable done) {
         List<String> keys = new ArrayList<>();
         RetriedReads.list(store.context(), store.id().prefix(), page -> {
             page.entries().stream().map(ListResult.Entry::key).filter(isGarbage).forEach(keys::add);
             if (page.continuation() == null) {
                 Futures.then(
                         store.context().scheduler(),
-                        Fanout.each(keys, DELETES_AT_ONCE, key -> Futures.delete(store.context(), key)),
+                        Fanout.each(keys, atOnce, key -> Futures.delete(store.context(), key)),
                         _ -> done.run());
             }
         });
@@ -59,7 +59,7 @@ final class Collector {
 
     private void readSnapshots(View view, int next, Consumer<Boolean> done) {
         if (next == view.snapshots().size()) {
-            deleteWhere(key -> isGarbage(view.head(), key), () -> done.accept(true));
+            deleteWhere(key -> isGarbage(view.head(), key), DELETES_AT_ONCE, () -> done.accept(true));
             return;
         }
         Snapshot snapshot = view.snapshots().get(next);

@@ -21,6 +21,7 @@ final class Draft {
     private final NavigableSet<ObjectId> added;
     private final NavigableSet<ObjectId> dropped;
     private final List<Snapshot> snapshots;
+    private final List<ObjectId> droppedSinceCut = new ArrayList<>();
     private List<ObjectId> garbage = new ArrayList<>();
     private Head last;
     private int serial;
@@ -50,6 +51,7 @@ final class Draft {
         if (!objects.remove(id)) {
             throw new IllegalArgumentException("the volume has no object " + id);
         }
+        droppedSinceCut.add(id);
         if (!added.remove(id)) {
             dropped.add(id);
         }
@@ -79,17 +81,31 @@ final class Draft {
     /** Returns why it took none, or null if there is now a snapshot of that id. */
     @Nullable
     String takeSnapshot(String id, StoreTime now) {
+        return takeSnapshot(id, now, new Inventory(root, objects));
+    }
+
+    /** Keeps the version of the last cut, which must have been acknowledged. What was dropped since has not been deleted yet. */
+    void keepLastCut(String id, StoreTime now) {
+        var named = new TreeSet<>(objects);
+        named.addAll(droppedSinceCut);
+        named.removeIf(object -> !last.isAfter(object));
+        if (snapshot(id) == null && takeSnapshot(id, now, new Inventory(last.root(), named)) == null) {
+            garbage.removeIf(named::contains);
+        }
+    }
+
+    private @Nullable String takeSnapshot(String id, StoreTime now, Inventory version) {
         if (snapshot(id) != null) {
             return null;
         }
         if (!Snapshot.isId(id)) {
             return "a snapshot's id has 1 to 48 letters, digits, dots, dashes or underscores";
         }
+        Retention.displacedBy(id, snapshots).ifPresent(snapshots::remove);
         if (snapshots.size() == Snapshot.MOST) {
             return "a volume keeps at most " + Snapshot.MOST + " snapshots";
         }
-        snapshots.add(new Snapshot(
-                id, now, store(new Inventory(root, objects).encode()).id()));
+        snapshots.add(new Snapshot(id, now, store(version.encode()).id()));
         return null;
     }
 
@@ -97,7 +113,7 @@ final class Draft {
         snapshots.removeIf(snapshot -> snapshot.id().equals(id));
     }
 
-    /** Only for a snapshot that is still listed, since the objects of any other may be gone. */
+    /** Only for a snapshot that the last head lists, or an upload that it has not overtaken, since the objects of any other may be gone. */
     void restore(Inventory snapshot) {
         var kept = new TreeSet<>(snapshot.objects());
         objects.stream().filter(id -> !kept.contains(id)).toList().forEach(this::drop);
@@ -107,6 +123,7 @@ final class Draft {
 
     /** The next head, with nothing carried yet. */
     Head cut() {
+        droppedSinceCut.clear();
         if (added.size() + dropped.size() > MOST_CHANGES) {
             if (base != null) {
                 garbage.add(base);

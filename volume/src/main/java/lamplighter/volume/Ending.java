@@ -8,7 +8,7 @@ public sealed interface Ending extends OpenResult, SaveResult, FetchResult {
     record Superseded(String reason) implements Ending {}
 
     /** The head or an object is missing, corrupt or older than it was. The app is refused with {@code state-lost}. */
-    record StateLost(String reason) implements Ending, ReadResult {}
+    record StateLost(String reason) implements Ending, ReadResult, EditResult {}
 
     record Closed(String reason) implements Ending {}
 }

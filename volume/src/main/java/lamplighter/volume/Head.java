@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one object of a volume that changes, and only by a conditional put. Its token and mark make each body unique.
  *
- * <p>A head names only what the one before it named, its snapshots included, or what its opener has added since. So an object that
+ * <p>A head names only what the one before it named, its snapshots included, or what its opener has added since or {@linkplain Staging staged}. So an object that
  * was made before a head, and that the head does not name, is never needed again.
  *
  * @param generation the app's, when the volume was opened
- * @param opening how often the volume has been opened
+ * @param opening rises each time that the volume is opened or edited
  * @param serial that of the opener's next object
  * @param carried objects that may not be in the bucket yet
  */
@@ -39,17 +39,11 @@ record Head(
     private static final int FORMAT = 1;
 
     Head openedBy(long newGeneration, long newToken) {
-        return new Head(
-                newGeneration,
-                Math.incrementExact(opening),
-                newToken,
-                mark.next(),
-                0,
-                manifest,
-                snapshots,
-                hot,
-                root,
-                carried);
+        return openedAs(Math.incrementExact(opening), newGeneration, newToken);
+    }
+
+    Head openedAs(int newOpening, long newGeneration, long newToken) {
+        return new Head(newGeneration, newOpening, newToken, mark.next(), 0, manifest, snapshots, hot, root, carried);
     }
 
     Head carrying(List<StoredObject> objects) {

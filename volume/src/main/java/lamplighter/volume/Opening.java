@@ -43,7 +43,7 @@ final class Opening {
         if (seen == null || seen.mark().isBefore(floor)) {
             scoped.read(floor, this::found);
         } else {
-            attempt(new View(scope.context(), store.id(), seen.head(), seen.tag()));
+            attempt(seen.on(scope.context()));
         }
         return scope::close;
     }

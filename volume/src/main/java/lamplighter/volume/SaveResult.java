@@ -4,5 +4,5 @@ public sealed interface SaveResult permits SaveResult.Saved, SaveResult.Refused,
     record Saved(Mark mark) implements SaveResult {}
 
     /** An order about snapshots was not carried out, and changed nothing. A plain save is never refused. */
-    record Refused(String reason) implements SaveResult {}
+    record Refused(String reason) implements SaveResult, EditResult {}
 }

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,26 +20,29 @@ public final class View implements Version {
     private final Context context;
     private final VolumeId volume;
     private final Head head;
-    private final @Nullable ETag tag;
+    private final @Nullable Stamp stamp;
     private final @Nullable Inventory snapshot;
     private final Downloads downloads;
 
-    /** @param tag null if there is no head */
-    View(Context context, VolumeId volume, Head head, @Nullable ETag tag) {
-        this(context, volume, head, tag, null, present -> Arrays.equals(present.root(), head.root()));
+    /** What the store says of the head. */
+    record Stamp(ETag tag, StoreTime written) {}
+
+    /** @param stamp null if there is no head */
+    View(Context context, VolumeId volume, Head head, @Nullable Stamp stamp) {
+        this(context, volume, head, stamp, null, present -> Arrays.equals(present.root(), head.root()));
     }
 
     private View(
             Context context,
             VolumeId volume,
             Head head,
-            @Nullable ETag tag,
+            @Nullable Stamp stamp,
             @Nullable Inventory snapshot,
             Predicate<Head> stillNeeded) {
         this.context = context;
         this.volume = volume;
         this.head = head;
-        this.tag = tag;
+        this.stamp = stamp;
         this.snapshot = snapshot;
         downloads = new Downloads(
                 context, volume, (_, present) -> stillNeeded.test(present) ? null : new FetchResult.Outdated());
@@ -68,6 +73,11 @@ public final class View implements Version {
         return head.mark();
     }
 
+    /** When the head was last written. */
+    public StoreTime savedAt() {
+        return Objects.requireNonNull(stamp).written();
+    }
+
     /** Oldest first. */
     public List<Snapshot> snapshots() {
         return head.snapshots();
@@ -83,8 +93,22 @@ public final class View implements Version {
         inventory(
                 listed,
                 found -> reply.accept(
-                        new ReadResult.Found(new View(context, volume, head, tag, found, listing(listed)))),
+                        new ReadResult.Found(new View(context, volume, head, stamp, found, listing(listed)))),
                 failure -> reply.accept(failure instanceof Ending.StateLost lost ? lost : new ReadResult.Absent()));
+    }
+
+    /** Tells of a loss that no opening or edit can get past, or of nothing. */
+    public void check(Consumer<Ending.@Nullable StateLost> reply) {
+        base(_ -> reply.accept(null), failure -> reply.accept(failure instanceof Ending.StateLost lost ? lost : null));
+    }
+
+    public boolean shows(VolumeEdit edit) {
+        return head.snapshot(edit.snapshot()) != null;
+    }
+
+    /** Why an edit that this does not show can never be made, or null. */
+    public @Nullable String objectionTo(VolumeEdit edit) {
+        return Editing.objection(head, edit);
     }
 
     Head head() {
@@ -93,7 +117,12 @@ public final class View implements Version {
 
     @Nullable
     ETag tag() {
-        return tag;
+        return stamp == null ? null : stamp.tag();
+    }
+
+    /** The same, with calls on another context. */
+    View on(Context other) {
+        return new View(other, volume, head, stamp);
     }
 
     void inventory(Snapshot listed, Consumer<Inventory> found, Consumer<FetchResult> failed) {
@@ -114,9 +143,8 @@ public final class View implements Version {
                 failed);
     }
 
-    private void load(
-            ObjectId id, Predicate<Head> stillNeeded, Consumer<Inventory> found, Consumer<FetchResult> failed) {
-        new View(context, volume, head, tag, null, stillNeeded).fetch(id, result -> {
+    void load(ObjectId id, Predicate<Head> stillNeeded, Consumer<Inventory> found, Consumer<FetchResult> failed) {
+        new View(context, volume, head, stamp, null, stillNeeded).fetch(id, result -> {
             if (result instanceof FetchResult.Fetched(StoredObject object)) {
                 found.accept(Inventory.decode(object));
             } else {

@@ -2,6 +2,7 @@ package lamplighter.volume;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,7 @@ public final class Volume implements Version {
     private final Scope scope;
     private final Context context;
     private final Context withinLease;
+    private final BooleanSupplier leaseRunning;
     private final Draft draft;
     private final Uploads uploads;
     private final Downloads downloads;
@@ -63,6 +66,9 @@ public final class Volume implements Version {
     private StoreTime storeTime;
     private LocalTick storeTimeAt;
     private long saved;
+    /** Null if it takes none. */
+    private @Nullable StoreTime periodicSnapshotsFrom;
+
     private boolean saving;
     private @Nullable Save awaitingUploads;
     private int restores;
@@ -79,6 +85,7 @@ public final class Volume implements Version {
             Collection<ObjectId> inBase,
             BooleanSupplier leaseRunning) {
         this.store = store;
+        this.leaseRunning = leaseRunning;
         id = store.id();
         scope = new Scope(store.context());
         context = scope.context();
@@ -110,6 +117,16 @@ public final class Volume implements Version {
         if (ending != null) {
             onEnd.accept(ending);
         }
+    }
+
+    /**
+     * From now on, a save that changes the volume first keeps the version before it, if no hourly or daily snapshot is recent. Taken after
+     * the change, a snapshot would miss the last work before a long quiet, and have the accident that ends it.
+     */
+    public void takePeriodicSnapshots() {
+        boolean isNew = acknowledged.root().length == 0;
+        periodicSnapshotsFrom =
+                new StoreTime(isNew ? now().epochMillis() + Duration.ofHours(1).toMillis() : 0);
     }
 
     /** Makes an object, and starts to upload it. Every head from the next on names it, until it is dropped. */
@@ -284,6 +301,28 @@ public final class Volume implements Version {
         }
     }
 
+    /**
+     * Closes at once, and then makes the edit, unless somebody else has opened the volume. So an owner that was paused edits no heir's head.
+     * Only the head says how it has ended.
+     */
+    public void closeAndEdit(VolumeEdit edit, Runnable done) {
+        close();
+        var leased = new VolumeStore(store.context().taking(new WithinLease(store.context(), leaseRunning)), id);
+        leased.read(mark(), read -> {
+            if (read instanceof ReadResult.Found(View view) && view.head().token() == acknowledged.token()) {
+                leased.edit(view, edit, now(), result -> {
+                    if (result instanceof EditResult.Overtaken) {
+                        closeAndEdit(edit, done); // By its own last save, perhaps.
+                    } else {
+                        done.run();
+                    }
+                });
+            } else {
+                done.run();
+            }
+        });
+    }
+
     private @Nullable String restore(Snapshot wanted, Inventory inventory, String undo) {
         if (draft.snapshot(undo) != null) {
             return null;
@@ -319,7 +358,9 @@ public final class Volume implements Version {
     private void cut() {
         long changes = 0;
         if (contents != null) {
-            draft.describe(contents.root(), contents.hot());
+            byte[] root = contents.root();
+            keepPeriodically(root);
+            draft.describe(root, contents.hot());
             changes = contents.changes();
         }
         for (Order order : drain(nextOrders)) {
@@ -333,6 +374,15 @@ public final class Volume implements Version {
         unsent.removeIf(object -> garbage.contains(object.id()));
         awaitingUploads = new Save(head, changes, unsent, garbage);
         sendIfReady();
+    }
+
+    private void keepPeriodically(byte[] nextRoot) {
+        StoreTime now = now();
+        if (periodicSnapshotsFrom != null
+                && !now.since(periodicSnapshotsFrom).isNegative()
+                && !Arrays.equals(nextRoot, root())) {
+            Retention.periodicAt(now, snapshots()).ifPresent(snapshot -> draft.keepLastCut(snapshot, now));
+        }
     }
 
     private void upload(StoredObject object) {
@@ -434,7 +484,8 @@ public final class Volume implements Version {
         }
     }
 
-    private StoreTime now() {
+    /** By the store's clock, as the last save read it. */
+    public StoreTime now() {
         return new StoreTime(
                 storeTime.epochMillis() + context.now().since(storeTimeAt).toMillis());
     }

@@ -1,11 +1,19 @@
 package lamplighter.volume;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.PrefixedBucket;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.kernel.calls.ConditionalWrite;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +21,19 @@ import org.jspecify.annotations.Nullable;
  * cancel it, or close the {@link lamplighter.protocol.kernel.Scope} of the context.
  */
 public record VolumeStore(Context context, VolumeId id) {
+    /** At once, where no app waits for the same connections. */
+    static final int BULK_DELETES = 64;
+
+    /** @param context one whose bucket takes a key that begins with another bucket's URL for an object there */
+    public static VolumeStore of(Context context, AppVolume volume) {
+        return new VolumeStore(inBucket(context, volume.bucket()), new VolumeId(volume.id()));
+    }
+
+    /** @param bucket null for the cluster's own */
+    public static Context inBucket(Context context, @Nullable String bucket) {
+        return bucket == null ? context : context.on(new PrefixedBucket(context.bucket(), bucket + "/"));
+    }
+
     /**
      * Reads the head, and disturbs no owner. This is for standbys, early runs and backups.
      *
@@ -39,6 +60,21 @@ public record VolumeStore(Context context, VolumeId id) {
     }
 
     /**
+     * Makes the edit on that head, and on no other. An owner that has the volume open, and has not saved since, is shut out.
+     *
+     * @param seen null if there was no volume, which this then makes
+     * @param now dates the snapshot
+     */
+    public void edit(@Nullable View seen, VolumeEdit edit, StoreTime now, Consumer<EditResult> reply) {
+        new Editing(this, seen == null ? new View(context, id, Head.NONE, null) : seen, edit, now, reply).start();
+    }
+
+    /** @param seen as for {@link #edit} */
+    public Staging stage(@Nullable View seen) {
+        return new Staging(this, seen == null ? Head.NONE : seen.head());
+    }
+
+    /**
      * Deletes the objects that will never be needed again. Anybody may, at any time. An owner does so by itself.
      *
      * @param done told false if the head or one of its lists could not be read, in which case nothing was deleted
@@ -52,7 +88,18 @@ public record VolumeStore(Context context, VolumeId id) {
      * this again later. Nothing may open the volume from now on.
      */
     public void delete(Runnable done) {
-        RetriedReads.delete(context, id.headKey(), () -> new Collector(this).deleteWhere(_ -> true, done));
+        RetriedReads.delete(
+                context, id.headKey(), () -> new Collector(this).deleteWhere(_ -> true, BULK_DELETES, done));
+    }
+
+    /** Only its maker ever writes an object's key, so a refusal means that the bucket has spoilt an earlier copy. */
+    CompletableFuture<Void> put(StoredObject object) {
+        String key = id.key(object.id());
+        return Futures.write(context, new Write(key, null, object.bytes()))
+                .thenCompose(outcome ->
+                        outcome instanceof ConditionalWrite.Lost(GetResult.Found spoilt, boolean _) && spoilt != null
+                                ? Futures.delete(context, key).thenCompose(_ -> put(object))
+                                : Futures.done());
     }
 
     ReadResult judge(GetResult.@Nullable Found found, Mark floor) {
@@ -60,7 +107,7 @@ public record VolumeStore(Context context, VolumeId id) {
             Head head = Head.read(id, found, floor);
             return found == null
                     ? new ReadResult.Absent()
-                    : new ReadResult.Found(new View(context, id, head, found.tag()));
+                    : new ReadResult.Found(new View(context, id, head, new View.Stamp(found.tag(), found.modified())));
         } catch (Head.Unreadable e) {
             return e.loss();
         }

@@ -102,7 +102,7 @@ class OpeningTest {
         for (int snapshot = 0; snapshot < Snapshot.MOST; snapshot++) {
             IntStream.range(0, 313).forEach(_ -> owner.add(1));
             yard.settle();
-            assertThat(owner.snapshot("hourly-2027-01-01T00-" + snapshot)).isInstanceOf(SaveResult.Saved.class);
+            assertThat(owner.snapshot("sample-2027-01-01T00-" + snapshot)).isInstanceOf(SaveResult.Saved.class);
         }
         yard.world.runFor(ofMinutes(2));
         owner.save("last");

@@ -3,7 +3,9 @@ package lamplighter.volume.tree;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static lamplighter.volume.tree.Errno.EINVAL;
 
+import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,20 @@ public final class FileData {
 
     public void release(Piece piece) {
         tree.contents.packs.unpin(tree.contents.packs.of(piece.object()));
+    }
+
+    /** The parts of the file that are not holes, in order. Each is widened to whole blocks of that size, or to the file's end. */
+    public List<Range<Long>> parts(RegularFile file, int block) {
+        var parts = new ArrayList<Range<Long>>();
+        for (long at = file.extents.seek(0, false); at < file.size; ) {
+            long start = at - at % block;
+            long hole = Math.min(file.size, file.extents.seek(at, true));
+            long end = hole + Math.min(file.size - hole, Math.floorMod(-hole, block));
+            boolean joins = !parts.isEmpty() && parts.getLast().upperEndpoint() == start;
+            parts.add(Range.closedOpen(joins ? parts.removeLast().lowerEndpoint() : start, end));
+            at = file.extents.seek(end, false);
+        }
+        return parts;
     }
 
     /** The objects that a read of this range would need, in order. */

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import lamplighter.protocol.kernel.packed.Packer;
 import lamplighter.protocol.kernel.packed.Unpacker;
@@ -15,7 +17,7 @@ import lamplighter.volume.ObjectId;
  * the newest bytes of files too. So a small save needs no object. The other layers are objects, which the root lists.
  *
  * <pre>
- * root   format, list of objects, layer (see {@link LayerWriter})
+ * root   format, bytes, files, list of objects, layer (see {@link LayerWriter})
  * </pre>
  *
  * The objects, one after another, are the earlier layers. Once they are many, or mostly outdated, one layer replaces them all.
@@ -53,8 +55,25 @@ public final class Index {
         return pieces;
     }
 
-    private static List<ObjectId> objectsOf(Unpacker root) throws Damage {
+    /** What a tree holds, as its {@link Quota} counts that. */
+    public record Size(long bytes, long files) {}
+
+    /** It needs none of the layers. */
+    public static Size sizeOf(byte[] root) throws Damage {
+        try {
+            return root.length == 0 ? new Size(0, 0) : sizeOf(new Unpacker(root));
+        } catch (IndexOutOfBoundsException | ArithmeticException e) {
+            throw new Damage(e);
+        }
+    }
+
+    private static Size sizeOf(Unpacker root) throws Damage {
         Damage.when(root.number() != FORMAT, "its format is not this release's");
+        return new Size(root.number(), root.number());
+    }
+
+    private static List<ObjectId> objectsOf(Unpacker root) throws Damage {
+        var _ = sizeOf(root);
         var objects = new ArrayList<ObjectId>();
         for (long left = root.number(); left > 0; left--) {
             objects.add(LayerReader.object(root));
@@ -69,7 +88,7 @@ public final class Index {
      */
     public static Index read(byte[] root, byte[] layers, LongSupplier clock) throws Damage {
         if (root.length == 0) {
-            return new Index(Tree.empty(clock), new ArrayList<>());
+            return empty(clock);
         }
         var tree = new Tree(clock);
         try {
@@ -85,6 +104,10 @@ public final class Index {
         } catch (IndexOutOfBoundsException | ArithmeticException e) {
             throw new Damage(e);
         }
+    }
+
+    public static Index empty(LongSupplier clock) {
+        return new Index(Tree.empty(clock), new ArrayList<>());
     }
 
     public Tree tree() {
@@ -119,8 +142,33 @@ public final class Index {
         if (root.size() - inline <= MOST_ROOT_CHANGES && !isOutdated(0)) {
             return root.toBytes();
         }
-        addLayer(sink, root.size() - inline);
-        root = rootStart();
+        return cutLayer(sink, root.size() - inline);
+    }
+
+    /** The objects that hold files' bytes. */
+    public Set<ObjectId> packs() {
+        return new TreeSet<>(tree.contents.packs.objects());
+    }
+
+    /** A root for the same tree in another volume, which has a copy of each of the {@link #packs}, and gets one new layer. */
+    public byte[] cutOnto(Map<ObjectId, ObjectId> copies, ObjectSink sink) {
+        tree.contents.packs.rename(copies);
+        objects.clear();
+        tree.contents.seal();
+        tree.flush(sink);
+        addLayer(sink, true);
+        return rootAlone();
+    }
+
+    private byte[] cutLayer(ObjectSink sink, int aboutBytes) {
+        tree.contents.seal();
+        tree.flush(sink);
+        addLayer(sink, isOutdated(aboutBytes) || objects.size() - storedBytes() / Pack.MAX_BYTES >= MOST_SMALL_OBJECTS);
+        return rootAlone();
+    }
+
+    private byte[] rootAlone() {
+        Packer root = rootStart();
         LayerWriter.writeChanges(tree, root);
         return root.toBytes();
     }
@@ -128,6 +176,8 @@ public final class Index {
     private Packer rootStart() {
         var root = new Packer();
         root.number(FORMAT);
+        root.number(tree.usage.bytes());
+        root.number(tree.usage.files());
         root.number(objects.size());
         objects.forEach(object -> LayerWriter.object(root, object));
         return root;
@@ -140,11 +190,9 @@ public final class Index {
         return storedBytes() + moreBytes > MOST_ROOT_CHANGES + whole + 24L * tree.contents.packs.table.size();
     }
 
-    private void addLayer(ObjectSink sink, int aboutBytes) {
-        tree.contents.seal();
-        tree.flush(sink);
+    private void addLayer(ObjectSink sink, boolean isWhole) {
         var layer = new Packer();
-        if (isOutdated(aboutBytes) || objects.size() - storedBytes() / Pack.MAX_BYTES >= MOST_SMALL_OBJECTS) {
+        if (isWhole) {
             objects.forEach(sink::drop);
             objects.clear();
             LayerWriter.writeWhole(tree, layer);

@@ -61,6 +61,13 @@ final class Packs {
         byObject.put(object, pack);
     }
 
+    void rename(Map<ObjectId, ObjectId> copies) {
+        List<Pack> all = List.copyOf(byObject.values());
+        byObject.clear();
+        dropped.clear();
+        all.forEach(pack -> stored(pack, Objects.requireNonNull(copies.get(pack.object()))));
+    }
+
     Set<ObjectId> objects() {
         return byObject.keySet();
     }

@@ -1,6 +1,7 @@
 package lamplighter.protocol.state.app;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Optional;
 import lamplighter.protocol.kernel.Context;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,17 @@ public record AppVolume(
         String id,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String bucket,
         long mark) {
+    /** How the keys of all volumes begin. They lie at the top of their bucket, even if the cluster has a root. */
+    public static final String KEYS = "volumes/";
+
     /** How the id of every volume of that app begins. */
     public static String idPrefix(AppId app) {
         return app.text() + "-";
+    }
+
+    /** The reverse of {@link #idPrefix}. */
+    public static Optional<AppId> appOf(String id) {
+        return Optional.of(id.split("-", 2)[0]).filter(AppId::isValid).map(AppId::new);
     }
 
     public static String newId(AppId app, Context context) {
