@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>lamplighter</groupId>
-      <artifactId>lamplighter-protocol</artifactId>
+      <artifactId>lamplighter-volume</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

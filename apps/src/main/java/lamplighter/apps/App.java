@@ -279,6 +279,15 @@ final class App {
         LocalTick began = traffic.now();
         volume.open(known.volume(), opening -> {
             switch (opening) {
+                case HeldVolume.Opening.Open(LoadedVolume opened)
+                when known.volume() != null && isUntried(known) ->
+                    volume.snapshotBefore(versions.next(), opened, isTaken -> {
+                        if (isTaken) {
+                            step(new Phase.Queued(known));
+                        } else {
+                            stateWasRead(new AppTenure.State.Unavailable());
+                        }
+                    });
                 case HeldVolume.Opening.Open _ -> step(new Phase.Queued(known));
                 case HeldVolume.Opening.Unavailable _ -> stateWasRead(new AppTenure.State.Unavailable());
                 case HeldVolume.Opening.Lost(String why) -> {
@@ -288,6 +297,13 @@ final class App {
                 case HeldVolume.Opening.Failed(String why) -> startFailed(() -> outcomes.foundNoVolume(why, began));
             }
         });
+    }
+
+    /** Whether its next run is of a deploy, or of a version that was set and has yet to take over from an older one. */
+    private boolean isUntried(AppTenure.State.Known known) {
+        Definition fallback = known.nextRun().fallback();
+        return versions.hasTrial()
+                || (fallback != null && fallback.version() < versions.next().version());
     }
 
     /** While it is queued, its volume may end, or its next version get folders. It then begins again, and the answer is false. */

@@ -1,12 +1,16 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Retention;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,10 @@ final class HeldVolume implements LoadedVolume.Holder {
     private boolean isInUse;
     private boolean isReleased;
     private int steps;
+
+    /** What waits while the volume is being replaced, and otherwise null. */
+    private @Nullable List<Runnable> afterReplacement;
+
     private LocalTick measuredAt = LocalTick.LONG_AGO;
 
     /** @param ended is told why, if an open volume ends unasked */
@@ -70,6 +78,10 @@ final class HeldVolume implements LoadedVolume.Holder {
      * @param stored what the app's record says, as just read
      */
     void open(@Nullable AppVolume stored, Consumer<Opening> reply) {
+        if (afterReplacement != null) {
+            afterReplacement.add(() -> open(stored, reply));
+            return;
+        }
         volumes.restsNoMore(this);
         if (loaded != null && !isCurrent(loaded, stored)) {
             close();
@@ -149,7 +161,8 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** Whether a run of that version could mount its folders now. */
     boolean isReadyFor(Definition version) {
-        return version.folders().isEmpty() || (loaded != null && loaded.isOpen() && recorded > 0);
+        return version.folders().isEmpty()
+                || (loaded != null && loaded.isOpen() && recorded > 0 && afterReplacement == null);
     }
 
     /** What a run of that version mounts. */
@@ -237,6 +250,50 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (loaded != null) {
             loaded.close();
         }
+    }
+
+    /**
+     * Has the keeper make an operator's edit, if it has that volume open. One that replaces the volume must come between two runs. The volume is
+     * closed afterwards whatever came of it, so no run can read the old version once the operator has made the edit itself.
+     */
+    void edit(String id, VolumeEdit edit, Runnable done) {
+        LoadedVolume volume = loaded;
+        if (afterReplacement != null) {
+            afterReplacement.addFirst(() -> edit(id, edit, done));
+        } else if (volume == null || !volume.volume().id().equals(id)) {
+            done.run();
+        } else if (!edit.replaces()) {
+            snapshot(volume, edit, _ -> done.run());
+        } else {
+            var waiting = new ArrayList<Runnable>();
+            afterReplacement = waiting;
+            steps++;
+            volume.edit(
+                    edit,
+                    _ -> traffic.execute(() -> {
+                        volume.close();
+                        steps--;
+                        afterReplacement = null;
+                        done.run();
+                        waiting.forEach(Runnable::run);
+                    }));
+        }
+    }
+
+    /** Before a run of a version that has never served. A repeat under the same tenure takes no other. */
+    void snapshotBefore(Definition version, LoadedVolume volume, Consumer<Boolean> isTaken) {
+        snapshot(
+                volume,
+                VolumeEdit.taking(Retention.DEPLOY.id(version.version() + "-" + Long.toHexString(tenure.generation()))),
+                isTaken);
+    }
+
+    private void snapshot(LoadedVolume volume, VolumeEdit edit, Consumer<Boolean> isTaken) {
+        steps++;
+        volume.edit(edit, taken -> {
+            steps--;
+            isTaken.accept(taken);
+        });
     }
 
     /** An operator may have repaired it. */

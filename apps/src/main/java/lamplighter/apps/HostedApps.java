@@ -34,6 +34,7 @@ import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
@@ -426,6 +427,11 @@ public final class HostedApps implements Apps {
     @Override
     public void restart(AppTenure app, Runnable done) {
         whileOpen(app.tenure(), slotApps -> slotApps.restart(app, done));
+    }
+
+    @Override
+    public void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
+        whileOpen(app.tenure(), slotApps -> slotApps.editVolume(app, volume, edit, done));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
 
 /** What keeps a box's volumes, and mounts them for its runs. All calls, both ways, are on the traffic thread. */
 public interface Keeper {
@@ -21,6 +22,9 @@ public interface Keeper {
         void open(long generation, long floor);
 
         void save(long changes);
+
+        /** Answered by {@link Listener#edited}, or by the end if it replaces the volume. No run may have it then. */
+        void edit(VolumeEdit edit);
 
         /** Answered by {@link Listener#measured}. */
         void measure();
@@ -55,6 +59,8 @@ public interface Keeper {
 
         /** The bucket has refused one of its puts for want of capacity. The keeper sends that again by itself. */
         void throttled();
+
+        void edited(String snapshot);
 
         /** @param memoryBytes what its tree of files takes in the keeper */
         void measured(long memoryBytes);

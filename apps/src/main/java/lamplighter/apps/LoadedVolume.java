@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +81,7 @@ public final class LoadedVolume {
     private final Scheduler traffic;
     private final Keeper.Volume kept;
     private final Set<Wait> waits = new LinkedHashSet<>();
+    private final Set<String> snapshotsOwed = new HashSet<>();
     private AppVolume volume;
     private State state = State.LOADING;
     private @Nullable Holder holder;
@@ -193,6 +196,13 @@ public final class LoadedVolume {
 
     void awaitOpen(Consumer<Boolean> outcome) {
         var _ = await(this::isOpen, outcome);
+    }
+
+    /** One that replaces the volume is over only at the volume's end. */
+    void edit(VolumeEdit edit, Consumer<Boolean> outcome) {
+        snapshotsOwed.add(edit.snapshot());
+        kept.edit(edit);
+        var _ = await(() -> !snapshotsOwed.contains(edit.snapshot()), outcome);
     }
 
     /** Its keeper makes the last save unasked. */
@@ -333,6 +343,12 @@ public final class LoadedVolume {
             if (holder != null) {
                 holder.wasThrottled(askedAt);
             }
+        }
+
+        @Override
+        public void edited(String snapshot) {
+            snapshotsOwed.remove(snapshot);
+            review();
         }
 
         @Override

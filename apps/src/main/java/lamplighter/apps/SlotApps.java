@@ -28,6 +28,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.RoutedRequest;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -369,6 +370,17 @@ final class SlotApps {
             done.run();
         } else {
             atQuietMoment(app, () -> usage.app.stopThen(done));
+        }
+    }
+
+    void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
+        AppUsage usage = apps.get(app);
+        if (usage == null) {
+            done.run();
+        } else if (edit.replaces()) {
+            restart(app, () -> usage.app.volume.edit(volume, edit, done));
+        } else {
+            usage.app.volume.edit(volume, edit, done);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
 
 /** A keeper whose bucket holds only each volume's mark. Each request takes 50 ms, and longer while the bucket is away. */
 final class TestKeeper implements Keeper {
@@ -118,6 +119,11 @@ final class TestKeeper implements Keeper {
                     listener.saved(marks.merge(id, 1L, Long::sum));
                 });
             }
+        }
+
+        @Override
+        public void edit(VolumeEdit edit) {
+            request(edit.snapshot(), edit.replaces() ? this::close : () -> listener.edited(edit.snapshot()));
         }
 
         @Override

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.apps.AppRun.Exit;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.JobResult;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.junit.jupiter.api.Test;
 
 /** What one box does with its apps' volumes. */
@@ -345,6 +348,65 @@ class VolumeTest {
 
         assertThat(plain.runs).isEmpty();
         assertThat(plain.troubles()).singleElement().asString().contains("a volume needs containers");
+    }
+
+    @Test
+    void aDeploysRunWaitsForASnapshotThatFollowsTheLastSave() {
+        wake(shop);
+        files().write();
+        keeper.requests.clear();
+
+        box.apps.deploy(shop, definition(2, "volume", "/data"), _ -> {});
+        box.pass(5);
+
+        assertThat(keeper.requests)
+                .hasSize(2)
+                .startsWith("save")
+                .last()
+                .asString()
+                .startsWith("deploy-2-");
+        keeper.isAway = true;
+        var failure = new CompletableFuture<Optional<DeployFailure>>();
+        box.apps.deploy(shop, definition(3, "volume", "/data"), failure::complete);
+        box.pass(30);
+        assertThat(failure.getNow(Optional.empty())).isPresent();
+    }
+
+    @Test
+    void aSnapshotEndsNoRun() {
+        wake(shop);
+        var done = new CompletableFuture<Void>();
+
+        box.apps.editVolume(shop, shop.volume.id(), VolumeEdit.taking("mine"), () -> done.complete(null));
+        box.pass(1);
+
+        assertThat(done).isDone();
+        assertThat(keeper.requests).endsWith("mine");
+        assertThat(box.runs).hasSize(1);
+        assertThat(box.awake()).hasSize(1);
+    }
+
+    @Test
+    void visitorsWaitWhileTheVolumeIsReplacedAndNoRunGetsTheOldOneEvenIfThatFails() {
+        wake(shop);
+        TestKeeper.Kept old = files();
+        keeper.isAway = true;
+        var done = new CompletableFuture<Void>();
+
+        box.apps.editVolume(shop, shop.volume.id(), new VolumeEdit("undo", "mine", null), () -> done.complete(null));
+        box.pass(12);
+        CompletableFuture<String> reply = get();
+        box.pass(5);
+        assertThat(box.awake()).isEmpty();
+        assertThat(done).isNotDone();
+
+        box.pass(6);
+        assertThat(done).isDone();
+        keeper.isAway = false;
+        box.pass(3);
+        assertThat(reply).isCompletedWithValue(SERVED);
+        assertThat(files()).isNotSameAs(old);
+        assertThat(keeper.stillOpen()).isOne();
     }
 
     private Notice expectShop() {

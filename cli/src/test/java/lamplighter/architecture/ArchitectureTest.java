@@ -35,7 +35,7 @@ class ArchitectureTest {
         modules.whereLayer("protocol")
                 .mayNotAccessAnyLayer()
                 .whereLayer("apps")
-                .mayOnlyAccessLayers("protocol")
+                .mayOnlyAccessLayers("protocol", "volume")
                 .whereLayer("operator")
                 .mayOnlyAccessLayers("protocol", "volume")
                 .whereLayer("volume")

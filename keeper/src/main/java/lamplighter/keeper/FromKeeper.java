@@ -35,6 +35,9 @@ public sealed interface FromKeeper {
     /** The bucket has refused a request for want of capacity. The keeper sends it again by itself. */
     record Throttled(int handle) implements FromKeeper {}
 
+    /** The snapshot has been taken. */
+    record Edited(int handle, String snapshot) implements FromKeeper {}
+
     /** As ordered, or because the namespace has gone. The last save has begun, and is done once a {@link Saved} covers these changes. */
     record Unmounted(int handle, long changes) implements FromKeeper {}
 

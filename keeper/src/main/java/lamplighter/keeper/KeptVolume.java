@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,8 +15,10 @@ import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.packets.PacketGate;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
+import lamplighter.volume.SaveResult;
 import lamplighter.volume.Volume;
 import lamplighter.volume.VolumeStore;
 import lamplighter.volume.tree.Progress;
@@ -61,6 +65,13 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     /** How many changes the last save must cover. */
     private long closingAt = Long.MAX_VALUE;
 
+    /** Those that came before the opening. */
+    private final List<VolumeEdit> earlyEdits = new ArrayList<>(0);
+
+    /** What follows the last save. */
+    private @Nullable VolumeEdit replacement;
+
+    private boolean isReplacing;
     private boolean wasMounted;
     private boolean isClosing;
     private boolean hasEnded;
@@ -111,6 +122,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                 case ToKeeper.Open open -> loader.open(open);
                 case ToKeeper.Mount mount -> mount(mount);
                 case ToKeeper.Save save -> save(save.changes());
+                case ToKeeper.Edit edit -> edit(edit.edit());
                 case ToKeeper.Unmount _ -> unmount();
                 case ToKeeper.Close _ -> close();
                 case ToKeeper.Abandon _ -> end(Cause.ABANDONED, "as ordered");
@@ -146,6 +158,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (wantedEarly >= 0) {
             save(wantedEarly);
         }
+        earlyEdits.forEach(this::edit);
     }
 
     @Override
@@ -241,6 +254,22 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         }
     }
 
+    private void edit(VolumeEdit edit) {
+        if (saver == null) {
+            earlyEdits.add(edit);
+        } else if (!edit.replaces()) {
+            saver.volume().snapshot(edit.snapshot(), result -> {
+                if (result instanceof SaveResult.Saved) {
+                    saved();
+                    tell(new FromKeeper.Edited(handle, edit.snapshot()));
+                }
+            });
+        } else if (!isClosing) {
+            replacement = edit;
+            close();
+        }
+    }
+
     private void save(long changes) {
         if (hasEnded) {
             return;
@@ -261,8 +290,11 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             tellGate();
             Optional.ofNullable(loaded).ifPresent(now -> account(now.index().tree()));
             tell(new FromKeeper.Saved(handle, volume.saved(), volume.mark().sequence()));
-            if (volume.saved() >= closingAt) {
+            if (volume.saved() >= closingAt && replacement == null) {
                 end(Cause.CLOSED, "as ordered");
+            } else if (volume.saved() >= closingAt && replacement != null && !isReplacing) {
+                isReplacing = true;
+                volume.closeAndEdit(replacement, () -> end(Cause.CLOSED, "another version was to take its place"));
             }
         }
     }
@@ -314,6 +346,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     @Override
     public void end(Ending ending) {
+        if (isReplacing) {
+            return;
+        }
         Cause cause = switch (ending) {
             case Ending.Superseded _ -> Cause.SUPERSEDED;
             case Ending.StateLost _ -> Cause.STATE_LOST;

@@ -76,6 +76,7 @@ final class Saver implements Contents, ObjectSink {
             }
         }
         volume.attach(this, ended);
+        volume.takePeriodicSnapshots();
         planUpkeep();
     }
 

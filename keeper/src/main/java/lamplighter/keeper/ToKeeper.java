@@ -3,6 +3,7 @@ package lamplighter.keeper;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.keeper.fuse.Ids;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.volume.tree.Owner;
 import lamplighter.volume.tree.Quota;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public sealed interface ToKeeper {
 
     /** @param changes a value of one of the {@link Counters}. {@link Long#MAX_VALUE} means all so far, lazy ones too. */
     record Save(int handle, long changes) implements ForVolume {}
+
+    /** One that replaces the volume closes it first, and is answered by its end. */
+    record Edit(int handle, VolumeEdit edit) implements ForVolume {}
 
     record Unmount(int handle) implements ForVolume {}
 

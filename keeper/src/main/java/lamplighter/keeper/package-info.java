@@ -16,6 +16,7 @@
  * Open       Opened                   Shuts out earlier owners. Send it right after Load, and the two overlap.
  * Mount      Mounted or NotMounted    Fills new folders from the image, and mounts the volume in a run's namespace.
  * Save       Saved                    Saves at least that many changes. All who ask meanwhile share the next put.
+ * Edit       Edited, or Ended         Takes a snapshot; or closes the volume, and puts another version in its place.
  * Unmount    Unmounted, then Saved    Fails all calls on the mount, and saves. The volume stays open, and is cleaned.
  * Close      Ended, as CLOSED         Unmounts, saves for the last time, and forgets the volume.
  * Abandon    Ended, as ABANDONED      The same at once, with no save. It ends any wait for the bucket.

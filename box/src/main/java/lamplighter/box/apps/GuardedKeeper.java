@@ -6,6 +6,7 @@ import lamplighter.keeper.Counters;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.runner.volumes.KeeperLink;
 
 /** The keeper's process, which the guard runs. */
@@ -57,6 +58,7 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
                 case FromKeeper.Saved saved -> listener.saved(saved.mark());
                 case FromKeeper.Wanted wanted -> listener.wanted(wanted.changes());
                 case FromKeeper.Throttled _ -> listener.throttled();
+                case FromKeeper.Edited edited -> listener.edited(edited.snapshot());
                 case FromKeeper.Status status -> listener.measured(status.memoryBytes());
                 case FromKeeper.Ended ended -> listener.ended(causeOf(ended), ended.reason());
                 default -> {} // For the guard.
@@ -85,6 +87,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         @Override
         public void save(long changes) {
             link.send(new ToKeeper.Save(handle, changes));
+        }
+
+        @Override
+        public void edit(VolumeEdit edit) {
+            link.send(new ToKeeper.Edit(handle, edit));
         }
 
         @Override

@@ -14,6 +14,7 @@ import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
@@ -90,6 +91,11 @@ public interface Apps {
 
     /** The tenure stays open after all. */
     default void cancelQuiet(Tenure tenure) {}
+
+    /** Makes the edit if the app has that volume open. One that replaces the volume ends the app's run first, as {@link #restart} does. */
+    default void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
+        done.run();
+    }
 
     /** Ends the app's run, if it has one, and no other app's. Done once no run from before this call can serve. */
     default void restart(AppTenure app, Runnable done) {

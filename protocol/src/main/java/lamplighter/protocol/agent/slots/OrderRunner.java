@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.Hostname;
@@ -149,6 +150,8 @@ final class OrderRunner {
                     failure.ifPresent(why -> unprepared.put(order.key(), new Order.Unprepared(prepare.request(), why)));
                     done.run();
                 });
+            case Order.EditVolume(AppId id, String volume, VolumeEdit edit) ->
+                ifHeld(id, done, app -> ownership.apps().editVolume(app, volume, edit, done));
             case Order.Fence fence -> fence(fence, done);
             case Order.Stop stop -> ifHeld(stop.app(), done, app -> evict(app, done));
             case Order.Drop drop ->

@@ -198,6 +198,11 @@ public final class BindingEdit {
             declined.removeIf(order::evicts);
             switch (order) {
                 case Order.HandOver _, Order.WriteBack _, Order.Prepare _, Order.Fence _ -> {}
+                case Order.EditVolume change -> {
+                    if (change.edit().replaces()) {
+                        failedStarts.remove(change.app()); // Other data may start where the old did not.
+                    }
+                }
                 case Order.Stop stop -> fences = fences.leaving(stop.app(), stop.version());
                 case Order.Restart(AppId _, String _, Order.Lull(AppId app, boolean _)) -> declined.remove(app);
                 // New code may start where the old did not.

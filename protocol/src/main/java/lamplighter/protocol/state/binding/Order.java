@@ -13,6 +13,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.roster.Owner;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Order.Define.class),
     @JsonSubTypes.Type(Order.Deploy.class),
     @JsonSubTypes.Type(Order.Prepare.class),
+    @JsonSubTypes.Type(Order.EditVolume.class),
     @JsonSubTypes.Type(Order.Fence.class),
     @JsonSubTypes.Type(Order.Stop.class),
     @JsonSubTypes.Type(Order.Drop.class),
@@ -121,6 +123,14 @@ public sealed interface Order {
 
     /** The answer to a {@link Prepare} that has failed. */
     record Unprepared(String request, String why) {}
+
+    /**
+     * Makes the edit, if the owner has that volume open. Otherwise the operator makes it, so only the volume's head says how it has ended.
+     */
+    record EditVolume(
+            @Format4 AppId app,
+            @Format4 String volume,
+            @Format4 VolumeEdit edit) implements Order {}
 
     /** An order that a version of the catalog calls for. The box refuses the app's requests that an older one routed. */
     sealed interface Fencing extends Order {

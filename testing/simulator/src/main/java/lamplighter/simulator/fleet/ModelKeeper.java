@@ -11,6 +11,7 @@ import lamplighter.apps.Keeper;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.volume.Contents;
 import lamplighter.volume.Ending;
@@ -182,6 +183,20 @@ public final class ModelKeeper implements Keeper {
             }
             long mark = opened.mark().sequence();
             tellAll(listener -> listener.saved(mark));
+        }
+
+        /** Only deploys order edits here. {@code VolumeTrial} has operators' edits. */
+        @Override
+        public void edit(VolumeEdit edit) {
+            if (edit.replaces()) {
+                throw new UnsupportedOperationException();
+            }
+            order(() -> requireNonNull(opened).snapshot(edit.snapshot(), result -> {
+                if (result instanceof SaveResult.Saved && !hasEnded) {
+                    noteSaved();
+                    tell(listener -> listener.edited(edit.snapshot()));
+                }
+            }));
         }
 
         @Override
