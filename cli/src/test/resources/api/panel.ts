@@ -86,6 +86,23 @@ async function repeatAndComeLate(): Promise<void> {
   await refused(412, operator.drain({ target: { boxes: ["a"] }, ifMatch }));
 }
 
+async function lookAfterAVolume(): Promise<void> {
+  const kept = { app: "kept" };
+  await refused(404, reader.showVolume({ app }));
+  await panel.createApp({ newApp: { ...kept, definition: { volume: "/data", pools: "later" } } });
+  await refused(403, reader.takeSnapshot(kept));
+  await refused(412, panel.takeSnapshot({ ...kept, ifMatch: "abc.1" }));
+  const nightly = { ...kept, idempotencyKey: "snapshot 1" };
+  const { snapshot } = await panel.takeSnapshot(nightly);
+  assert.equal((await panel.takeSnapshot(nightly)).snapshot, snapshot);
+  await refused(404, panel.restoreSnapshot({ ...kept, restoreSnapshotRequest: { snapshot: "none" } }));
+  const { undoSnapshot } = await panel.restoreSnapshot({ ...kept, restoreSnapshotRequest: { snapshot } });
+  const ids = (await reader.showVolume(kept)).snapshots.map(({ id }) => id);
+  assert.deepEqual(ids, [snapshot, undoSnapshot]);
+  assert.deepEqual((await reader.getApp(kept)).volume?.folders, ["/data"]);
+  await panel.deleteApp(kept);
+}
+
 async function listed(
   list: (page?: string) => Promise<[string[], string | null | undefined]>,
   page?: string,
@@ -147,4 +164,4 @@ async function lookAndLeave(): Promise<void> {
   await refused(404, reader.getApp({ app }));
 }
 
-defineAndDeploy().then(repeatAndComeLate).then(importAndList).then(operate).then(lookAndLeave);
+defineAndDeploy().then(repeatAndComeLate).then(lookAfterAVolume).then(importAndList).then(operate).then(lookAndLeave);

@@ -18,6 +18,7 @@ import lamplighter.cli.hosts.AppsCommand;
 import lamplighter.cli.hosts.HostsCommand;
 import lamplighter.cli.secrets.SecretsCommand;
 import lamplighter.cli.up.UpCommand;
+import lamplighter.cli.volumes.VolumesCommand;
 import lamplighter.drill.CheckCommand;
 import lamplighter.drill.DrillCommand;
 import lamplighter.drill.fleet.FleetCommand;
@@ -34,6 +35,7 @@ final class Commands {
             "init",
             "hosts",
             "apps",
+            "volumes",
             "secrets",
             "status",
             "boxes",
@@ -71,6 +73,7 @@ final class Commands {
             case "init" -> new InitCommand();
             case "hosts" -> new HostsCommand();
             case "apps" -> new AppsCommand();
+            case "volumes" -> new VolumesCommand();
             case "secrets" -> new SecretsCommand();
             case "status" -> new StatusCommand();
             case "boxes" -> new BoxesCommand();

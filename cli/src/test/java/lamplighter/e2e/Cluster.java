@@ -129,6 +129,11 @@ public final class Cluster implements AutoCloseable {
         return launcher.run(arguments);
     }
 
+    /** Runs a script, in which {@code "$@"} is the program. */
+    public Result sh(String script) {
+        return new Launcher(dir, launcher.variables(), List.of("bash", "-eo", "pipefail", "-c", script, "bash")).run();
+    }
+
     /** Runs a command that must exit 0, and returns what it printed. */
     public String ok(String... arguments) {
         return outputOf(run(arguments), arguments);

@@ -9,6 +9,7 @@ import lamplighter.edge.admin.Changes;
 import lamplighter.edge.admin.ConditionHeaders;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
+import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Orders;
 import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppConditions;
@@ -44,6 +45,7 @@ final class CatalogChanges implements Changes {
     void startUpkeep() {
         context.scheduler().execute(new CatalogMaintenance(context, follower, changes)::start);
         context.scheduler().execute(new SlotSplit(context, follower, changes)::start);
+        context.scheduler().execute(new DeletedVolumes(context)::keepSweeping);
     }
 
     @Override

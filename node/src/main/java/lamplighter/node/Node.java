@@ -66,7 +66,8 @@ public final class Node implements AutoCloseable {
                         () -> opened.stream().mapToInt(HttpBucket::callsWaiting).sum());
         buckets = new OpenBuckets(config, connect.andThen(meter), thread);
         cluster = new MovingBucket(wholeBucket.on(new ClusterBucket(bucket)), buckets, this::moved);
-        context = wholeBucket.on(cluster);
+        context = wholeBucket.on(
+                new VolumeBuckets(cluster, buckets, config.bucket().endpoint()));
     }
 
     public Buckets buckets() {

@@ -215,6 +215,11 @@ public final class Orders {
         return Session.once(context, own -> LostSlots.note(own.context(), Set.of(slot)));
     }
 
+    /** See {@link DeletedVolumes#note}. */
+    public CompletableFuture<?> noteVolumes(AppRow app, int slot) {
+        return Session.once(context, own -> DeletedVolumes.note(own, app, slot));
+    }
+
     Session session() {
         if (session.isOver()) {
             session = sessions.get();

@@ -128,6 +128,7 @@ final class SlotOrders {
             case Order.HandOver order -> order.app();
             case Order.Restart order when order.lull() == null -> order.app();
             case Order.Define order -> order.app();
+            case Order.EditVolume order -> order.app();
             case Order.Stop order -> order.app();
             case Order.Drop order -> order.app();
             default -> null;
@@ -222,6 +223,7 @@ final class SlotOrders {
         return (order instanceof Order.Fence
                         || order instanceof Order.Drop
                         || order instanceof Order.WriteBack
+                        || order instanceof Order.EditVolume
                         || order instanceof Order.Define)
                 && binding.holds(order)
                 && owner != null

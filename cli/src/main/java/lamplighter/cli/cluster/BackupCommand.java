@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "backup",
         description = {
-            "Copies the hostnames, the apps, their state and the settings into a folder.",
+            "Copies the hostnames, the apps, their state and volumes, and the settings into a folder.",
             "The fleet runs on. The backup holds everything that was confirmed before it began."
         },
         footer = "%nExample:%n  lamplighter backup /backups/monday --bucket s3://fleet")

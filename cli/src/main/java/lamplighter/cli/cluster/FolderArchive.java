@@ -68,6 +68,15 @@ final class FolderArchive implements Archive {
         }
     }
 
+    @Override
+    public void delete(String name) {
+        try {
+            Files.delete(folder.resolve(name));
+        } catch (IOException e) {
+            throw failure("delete", folder.resolve(name), e);
+        }
+    }
+
     /** Returns once a power cut would lose nothing of it. */
     void sync() {
         try (Stream<Path> files = Files.walk(folder.toRealPath())) {

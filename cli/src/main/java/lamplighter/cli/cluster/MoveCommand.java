@@ -9,6 +9,8 @@ import lamplighter.cli.common.Words;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
+import lamplighter.operator.OperatorException;
+import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.move.ClusterMove;
 import lamplighter.operator.move.Transfer;
 import lamplighter.protocol.state.move.BucketAddress;
@@ -58,6 +60,15 @@ final class MoveCommand extends FoundingCommand {
         var move = await(context -> completedFuture(
                 new ClusterMove(node().wholeBucket().sentBy(context.sender()), node().buckets(), address, progress())));
         if (!await(_ -> move.hasBegun())) {
+            String volumeBucket =
+                    await(ClusterSettings::show).roster().settings().volumeBucket();
+            if (volumeBucket != null
+                    && (to.service() != location().service()
+                            || !Objects.equals(target.endpoint(), source.endpoint()))) {
+                throw OperatorException.conflict(
+                        "nothing was moved: the volumes in %s could not be reached from another store. Use 'lamplighter backup' and 'lamplighter restore'"
+                                .formatted(volumeBucket));
+            }
             try (var examiner = new Node(Role.CLI, "move", target, Clock.systemUTC())) {
                 prepare(examiner, to);
             }

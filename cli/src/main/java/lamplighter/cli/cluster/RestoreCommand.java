@@ -1,12 +1,18 @@
 package lamplighter.cli.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.Words;
+import lamplighter.node.operations.VolumeJson;
+import lamplighter.operator.backup.AppRestore;
 import lamplighter.operator.backup.Archive;
 import lamplighter.operator.backup.LostStateRestore;
 import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.backup.Restore;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,6 +29,21 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand extends RecoveringCommand {
     @Parameters(paramLabel = "DIR", description = "A folder that 'lamplighter backup' wrote.")
     private Path folder;
+
+    @Option(
+            names = "--app",
+            paramLabel = "APP",
+            converter = Converters.App.class,
+            description =
+                    "Only restores this app, with its hostnames, definition, state and volume, even if it was deleted. The fleet runs on.")
+    private @Nullable String app;
+
+    @Option(
+            names = "--as",
+            paramLabel = "NAME",
+            converter = Converters.App.class,
+            description = "With --app: a new name for a deleted app, if another has taken its own.")
+    private @Nullable String newName;
 
     @Option(
             names = "--lost-only",
@@ -51,10 +72,15 @@ public final class RestoreCommand extends RecoveringCommand {
         if (Stream.of(lostOnly, rehearsal, sourceIsGone).filter(given -> given).count() > 1) {
             throw wrongUsage("give only one of --lost-only, --rehearsal and --source-is-gone");
         }
+        if (app == null ? newName != null : lostOnly || rehearsal) {
+            throw wrongUsage("--as needs --app, which goes with neither --lost-only nor --rehearsal");
+        }
         Purpose purpose = rehearsal ? Purpose.REHEARSAL : sourceIsGone ? Purpose.SOURCE_IS_GONE : Purpose.UNSTATED;
         var archive = FolderArchive.open(folder);
         if (lostOnly) {
             return restoreLost(archive);
+        } else if (app != null) {
+            return restoreApp(archive, app);
         }
         Restore restore = Restore.of(archive, progress()).checkingKeys(!skipKeyCheck);
         progress().clear();
@@ -68,6 +94,35 @@ public final class RestoreCommand extends RecoveringCommand {
                         + (result.keys().isEmpty()
                                 ? ""
                                 : "; boxes need these keys for its secrets: " + Words.some(result.keys())));
+        return 0;
+    }
+
+    private int restoreApp(Archive archive, String name) {
+        var restore = new AppRestore(archive, name, progress());
+        AppRestore.Result result = operate(operator -> restore.run(
+                operator.context(),
+                operator.changes(),
+                requireNonNullElse(newName, name),
+                sourceIsGone,
+                !skipKeyCheck));
+        var json = VolumeJson.replaced(result.app(), result.undo())
+                .put("taken", result.at().toString());
+        result.hostnames().forEach(json.putArray("hostnames")::add);
+        result.skipped().forEach(json.putArray("skipped_hostnames")::add);
+        report(
+                json,
+                "Restored %s as it was at %s, with %s.%s%s"
+                        .formatted(
+                                result.app(),
+                                result.at(),
+                                Words.count(result.hostnames().size(), "hostname"),
+                                result.undo() == null
+                                        ? ""
+                                        : " The snapshot " + result.undo() + " has the volume from before.",
+                                result.skipped().isEmpty()
+                                        ? ""
+                                        : " These are now another app's, and stay so: " + Words.some(result.skipped())
+                                                + "."));
         return 0;
     }
 

@@ -1,10 +1,15 @@
 package lamplighter.cli.cluster;
 
+import java.time.Clock;
 import java.util.List;
 import lamplighter.cli.common.ConditionOptions;
-import lamplighter.cli.common.OperatorCommand;
 import lamplighter.cli.common.Pairs;
+import lamplighter.node.Node;
+import lamplighter.node.Role;
 import lamplighter.node.operations.SettingsEdit;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.s3.Location;
+import lamplighter.s3.StoreConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,10 +28,11 @@ import picocli.CommandLine.Parameters;
             "  orphan-wait=D     0s to 60s. How long edges hold a request for a hostname whose box is known dead.",
             "  retry-reads=on|off  Whether a GET or HEAD that a dead box left unanswered goes to the next owner.",
             "  secret-key=age1...  The public key that new secrets are sealed to; see 'lamplighter secrets keygen'.",
+            "  volume-bucket=URL   Where new volumes go, at the same endpoint. Empty for the cluster's own bucket.",
             "  slots=N           How many objects the apps are spread over. Raising it moves apps; only a budget can lower it.",
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })
-final class SetCommand extends OperatorCommand {
+final class SetCommand extends FoundingCommand {
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
 
@@ -36,11 +42,24 @@ final class SetCommand extends OperatorCommand {
     @Override
     protected int run() {
         SettingsEdit edit = usable(() -> new SettingsEdit(Pairs.parse(pairs)));
+        edit.volumeBucket().ifPresent(this::prepareForVolumes);
         SettingsEdit.Applied applied = operate(edit::apply);
         applied.notes().forEach(out()::println);
         applied.warnings().forEach(why -> err().println("Warning: " + why + "."));
         out().println("Set " + String.join(" ", pairs) + ".");
 
         return 0;
+    }
+
+    /** Their saves rely on conditional writes as much as bindings do. */
+    private void prepareForVolumes(Location bucket) {
+        if (bucket.service() != location().service()) {
+            throw wrongUsage("volume-bucket must be at the same store as " + location());
+        }
+        StoreConfig there = config().at(
+                        new BucketAddress(bucket.toString(), config().bucket().endpoint()), System.getenv());
+        try (var examiner = new Node(Role.CLI, "set", there, Clock.systemUTC())) {
+            prepare(examiner, bucket);
+        }
     }
 }

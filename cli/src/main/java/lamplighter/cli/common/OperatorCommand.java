@@ -143,6 +143,11 @@ public abstract class OperatorCommand implements Callable<Integer> {
         return bucket.location();
     }
 
+    /** Whether both standard input and standard output are. */
+    protected static boolean isOnATerminal() {
+        return ProgressBar.isOnATerminal();
+    }
+
     protected final PrintWriter out() {
         return spec.commandLine().getOut();
     }

@@ -20,11 +20,15 @@ public final class ProgressBar implements Progress {
     private boolean drawn;
     private CompletableFuture<Void> drawing = CompletableFuture.completedFuture(null);
 
-    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
     ProgressBar(PrintWriter err) {
         this.err = err;
+        terminal = isOnATerminal();
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
+    static boolean isOnATerminal() {
         Console console = System.console();
-        this.terminal = console != null && console.isTerminal();
+        return console != null && console.isTerminal();
     }
 
     @Override

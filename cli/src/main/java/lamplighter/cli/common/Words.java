@@ -3,6 +3,7 @@ package lamplighter.cli.common;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 
@@ -19,6 +20,32 @@ public final class Words {
     /** {@code 1 box}, {@code 40,000 hostnames}. */
     public static String count(long value, String noun) {
         return number(value) + " " + noun + (value == 1 ? "" : noun.endsWith("x") ? "es" : "s");
+    }
+
+    /** {@code 512 bytes}, {@code 1.5 GiB}. */
+    public static String size(long bytes) {
+        int unit = Math.min(4, (Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, bytes))) / 10);
+        return unit == 0
+                ? count(bytes, "byte")
+                : String.format(Locale.ROOT, "%.1f %siB", bytes / Math.pow(1024, unit), "KMGT".charAt(unit - 1));
+    }
+
+    public static String folders(VolumeReport volume) {
+        return volume.folders().isEmpty() ? "off, but its data is kept" : String.join(", ", volume.folders());
+    }
+
+    public static String volume(VolumeReport volume) {
+        if (volume.damage() != null) {
+            return "LOST: " + volume.damage();
+        }
+        return "%s of %s in %s; %s"
+                .formatted(
+                        size(volume.size().bytes()),
+                        size(volume.quotaBytes()),
+                        count(volume.size().files(), "file"),
+                        volume.savedAt() == null
+                                ? "never saved"
+                                : count(volume.saves(), "save") + ", the last at " + volume.savedAt());
     }
 
     /** {@code a, b and 12 more}. */

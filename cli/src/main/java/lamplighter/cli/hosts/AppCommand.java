@@ -5,7 +5,7 @@ import lamplighter.cli.common.ReportingCommand;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first argument names an app. */
-abstract class AppCommand extends ReportingCommand {
+public abstract class AppCommand extends ReportingCommand {
     @Parameters(index = "0", paramLabel = "APP", converter = Converters.App.class, description = "The app's name.")
-    String app;
+    protected String app;
 }

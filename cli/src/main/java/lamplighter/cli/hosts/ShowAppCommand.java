@@ -10,7 +10,9 @@ import java.util.Optional;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
 import lamplighter.node.operations.AppJson;
+import lamplighter.node.operations.VolumeJson;
 import lamplighter.operator.status.AppReport;
+import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Symptoms;
@@ -28,7 +30,8 @@ final class ShowAppCommand extends AppCommand {
     protected int run() {
         AppReport report = await(context -> AppReport.ofApp(context, app));
         List<String> hostnames = report.hosts().stream().map(HostRow::name).toList();
-        ObjectNode json = AppJson.app(report);
+        Optional<VolumeReport> volume = await(context -> VolumeReport.of(context, report.versions()));
+        ObjectNode json = VolumeJson.addTo(AppJson.app(report), volume);
         byte[] state = report.state().bytes();
 
         var table = new Table()
@@ -40,6 +43,7 @@ final class ShowAppCommand extends AppCommand {
                         state != null
                                 ? Words.count(state.length, "byte")
                                 : report.state().lost() ? "lost" : "none");
+        volume.ifPresent(found -> table.row("Volume", Words.folders(found) + ": " + Words.volume(found)));
         addDefinition(table, report.versions());
         JsonNode job = json.get("last_job");
         if (job != null) {

@@ -8,6 +8,7 @@ import lamplighter.edge.admin.Calls.Operation;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Scope;
 import lamplighter.node.operations.AppJson;
+import lamplighter.node.operations.VolumeJson;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.apps.AppConditions;
 import lamplighter.operator.apps.AppDefinitions;
@@ -15,6 +16,7 @@ import lamplighter.operator.apps.AppMove;
 import lamplighter.operator.apps.AppRestart;
 import lamplighter.operator.status.AppReport;
 import lamplighter.operator.status.RowList;
+import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.state.catalog.AppName;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +49,12 @@ final class AppCalls {
     /** The catalog remembers a deleted app for a while, which a client would take for one that exists. */
     private static Operation show(Arguments given) {
         String app = given.app();
-        return operator -> AppReport.ofApp(operator.context(), app).thenApply(report -> {
+        return operator -> AppReport.ofApp(operator.context(), app).thenCompose(report -> {
             if (report.app().isGone()) {
                 throw new OperatorException(OperatorException.Kind.NOT_FOUND, "app " + app + " was deleted");
             }
-            return AppJson.app(report);
+            return VolumeReport.of(operator.context(), report.versions())
+                    .thenApply(volume -> VolumeJson.addTo(AppJson.app(report), volume));
         });
     }
 

@@ -51,6 +51,7 @@ public final class EdgeApi implements AutoCloseable {
         var calls = new Calls(changes);
         var writes = new Writes(fleet, changes, calls);
         AppCalls.addTo(server, calls);
+        VolumeCalls.addTo(server, calls);
         new FleetCalls(fleet).addTo(server, calls);
         HostnameCalls.addTo(server, calls, fleet, onViews(queries::search));
         server.get("/v1/members", queries::members)

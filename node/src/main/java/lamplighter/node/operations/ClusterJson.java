@@ -32,6 +32,7 @@ public final class ClusterJson {
                 .put("orphan-wait", Quantities.format(Duration.ofMillis(settings.orphanWaitMillis())))
                 .put("retry-reads", onOrOff(settings.retryReads()))
                 .put("secret-key", settings.secretKey())
+                .put("volume-bucket", settings.volumeBucket())
                 .put("slots", view.catalog().slotLimit());
         return json.put("etag", roster.choicesTag())
                 .put("lease_ms", lease.toMillis())

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
@@ -12,17 +13,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import lamplighter.node.Parsing;
 import lamplighter.node.secrets.SealingKey;
+import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.RosterConditions;
+import lamplighter.operator.Session;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.recovery.RideNotice;
 import lamplighter.protocol.kernel.Quantities;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.Wire;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.s3.Location;
+import lamplighter.volume.VolumeStore;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of {@code cluster set}, all checked before any is applied. */
 public final class SettingsEdit {
@@ -31,6 +39,7 @@ public final class SettingsEdit {
     private final SortedMap<String, String> given;
     private final Set<String> keys;
     private UnaryOperator<Settings> rideOut = UnaryOperator.identity();
+    private @Nullable String volumeBucket;
     private OptionalInt slots = OptionalInt.empty();
 
     /** @throws IllegalArgumentException for an unknown key, or a bad value */
@@ -47,7 +56,32 @@ public final class SettingsEdit {
     /** A refusal changes nothing. */
     public CompletableFuture<Applied> apply(Operator operator) {
         return ClusterSettings.show(operator.context())
-                .thenCompose(now -> apply(operator, now.roster(), now.catalog().slotLimit()));
+                .thenCompose(now -> checkVolumeBucket(operator, now.roster())
+                        .thenCompose(
+                                _ -> apply(operator, now.roster(), now.catalog().slotLimit())));
+    }
+
+    /** A mistyped one would be stored with every new volume. */
+    private CompletableFuture<?> checkVolumeBucket(Operator operator, Roster roster) {
+        if (volumeBucket == null) {
+            return Futures.done();
+        } else if (roster.settings().rehearsal()) {
+            throw refusal("a rehearsal keeps its volumes in its own bucket");
+        }
+        FormatCheck.requireNewest(roster, "volume-bucket");
+        return Session.once(
+                        operator.context(),
+                        session -> Futures.list(
+                                VolumeStore.inBucket(session.context(), volumeBucket), AppVolume.KEYS + "none/"))
+                .exceptionally(failure -> {
+                    throw refusal("%s must exist, at the same endpoint and for the same credentials: %s"
+                            .formatted(volumeBucket, Futures.cause(failure).getMessage()));
+                });
+    }
+
+    /** The one that it sets, if any. */
+    public Optional<Location> volumeBucket() {
+        return Optional.ofNullable(volumeBucket).map(Location::parse);
     }
 
     private CompletableFuture<Applied> apply(Operator operator, Roster roster, int limit) {
@@ -135,11 +169,16 @@ public final class SettingsEdit {
             case "retry-reads" -> steps.add(settings -> settings.withRetryReads(isOn(key, value)));
             case "secret-key" ->
                 steps.add(settings -> settings.withSecretKey(value.isEmpty() ? null : new SealingKey(value).text()));
+            case "volume-bucket" -> {
+                String url = value.isEmpty() ? null : Location.parse(value).toString();
+                volumeBucket = url;
+                steps.add(settings -> settings.withVolumeBucket(url));
+            }
             case "slots" -> slots = OptionalInt.of(Parsing.wholeNumber(key, value, 1, Wire.MOST_SLOTS));
             default ->
                 throw new IllegalArgumentException(
                         "there is no setting '" + key
-                                + "': the keys are lease, budget, rebalance, witness, witness-lease, ride-out, orphan-wait, retry-reads, secret-key and slots");
+                                + "': the keys are lease, budget, rebalance, witness, witness-lease, ride-out, orphan-wait, retry-reads, secret-key, volume-bucket and slots");
         }
     }
 

@@ -6,6 +6,8 @@ import java.util.Optional;
 public interface Archive {
     void write(String name, byte[] content);
 
+    void delete(String name);
+
     /** Empty if there is no such file. */
     Optional<byte[]> read(String name);
 }

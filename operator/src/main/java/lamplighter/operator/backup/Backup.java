@@ -43,12 +43,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies a running fleet, and only reads a bucket that has lost nothing. The copy has every commit and change that was confirmed before it began.
  *
- * <p>It reads the catalog, then the state of each app in it, and then the catalog again. That last version is the one that is kept, so
+ * <p>It reads the catalog, then the state and the volume of each app in it, and then the catalog again. That last version is the one that is kept, so
  * the hostnames are those of one moment, and no app that was deleted meanwhile comes back without its state. An app that was
  * created meanwhile is in it as it was created, or with its definition if it has one.
  */
 public final class Backup {
-    /** @param lostApps the names of the apps whose state the bucket had lost */
+    /** @param lostApps the names of the apps whose state or volume the bucket had lost */
     public record Result(StoreTime at, long apps, long hostnames, long bytes, List<String> lostApps) {}
 
     private static final int ROWS_IN_A_FILE = 50_000;
@@ -57,6 +57,7 @@ public final class Backup {
     private final Slots slots;
     private final RepairedSlots repaired;
     private final BackupWriter writer;
+    private final VolumesOut volumes;
     private final Progress progress;
     private final @Nullable BucketAddress origin;
 
@@ -74,6 +75,7 @@ public final class Backup {
         slots = new Slots(session, progress);
         repaired = new RepairedSlots(outer, session, progress);
         writer = new BackupWriter(archive);
+        volumes = new VolumesOut(outer, session, writer, progress);
     }
 
     /** Of a bucket that has no address. */
@@ -97,9 +99,11 @@ public final class Backup {
                         SlotApps.of(first, _ -> true),
                         SlotContents.SLOTS_AT_ONCE,
                         slot -> copy(slot, first.head().version())))
+                .thenCompose(_ -> volumes.copy())
                 .thenCompose(_ -> session.catalogs().head())
                 .thenCompose(last -> session.catalogs().pages(last, List.of(Range.SLOTS), first))
                 .thenCompose(last -> copyNewcomers(first, last)
+                        .thenCompose(_ -> volumes.copy())
                         .thenCompose(_ -> session.roster())
                         .thenApply(roster -> {
                             CatalogHead head = last.head();
@@ -110,6 +114,7 @@ public final class Backup {
                                 throw OperatorException.damage(Binding.key(wentBack.first())
                                         + " went back to an older version than a box has seen");
                             }
+                            volumes.reportLosses(last);
                             last.rowsIn(Range.SLOTS)
                                     .filter(row -> !(row instanceof RequestRow))
                                     .gather(Gatherers.windowFixed(ROWS_IN_A_FILE))
@@ -184,7 +189,10 @@ public final class Backup {
                                                 app.isBeingCreated() && !state.isDefined()
                                                         ? state.with(Versions.AWAITED)
                                                         : state))))
-                .thenRun(() -> writer.slot(Manifest.NEWCOMERS, states));
+                .thenRun(() -> {
+                    writer.slot(Manifest.NEWCOMERS, states);
+                    volumes.note(states);
+                });
     }
 
     /** No deploy or job outlives a restore, and an app that was never defined has lost no definition. */
@@ -206,6 +214,7 @@ public final class Backup {
                                 .thenAccept(state -> states.put(app.id(), asKept(app, state)))))
                 .thenRun(() -> {
                     writer.slot(slot.slot(), states);
+                    volumes.note(states);
                     progress.update(
                             "Copying state",
                             ++slotsDone,

@@ -1,17 +1,25 @@
 package lamplighter.operator.backup;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.operator.volumes.Download;
+import lamplighter.operator.volumes.VolumeCopy;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.tree.Damage;
 
 /** Reads a backup one file at a time, and refuses any that is not as it was written. */
 final class BackupReader {
@@ -45,6 +53,40 @@ final class BackupReader {
         for (Map.Entry<String, String> file : digests.entrySet()) {
             var _ = verified(file.getKey(), file.getValue());
             progress.update("Checking the backup", ++done, digests.size());
+        }
+    }
+
+    Set<AppId> appsWithVolumes() {
+        return manifest.volumes().keySet();
+    }
+
+    Optional<VolumeCopy> volume(AppId app) {
+        return Optional.ofNullable(manifest.volumes().get(app))
+                .map(digest ->
+                        new VolumeCopy(verified(Manifest.rootFile(app), digest), new ArchivedObjects(archive, app)));
+    }
+
+    void verifyVolumes(Collection<AppId> apps, Progress progress) {
+        var meter = Download.Meter.showing("Checking volumes", progress);
+        for (AppId app : apps) {
+            volume(app).ifPresent(copy -> {
+                try {
+                    Set<ObjectId> packs = copy.index().packs();
+                    meter.add(0, packs.stream().mapToLong(ObjectId::length).sum());
+                    packs.forEach(pack -> meter.add(copy.files().read(pack).length, 0));
+                } catch (Damage damage) {
+                    throw damaged(Manifest.rootFile(app) + " cannot be understood: " + damage.getMessage());
+                }
+            });
+        }
+    }
+
+    /** For a restore of part of it into a fleet that runs on. A rehearsal's apps have the real ones' ids, and state that no customer made. */
+    void checkFits(Roster roster) {
+        if (fleet().choices().settings().rehearsal() && !roster.settings().rehearsal()) {
+            throw OperatorException.conflict("nothing was restored: this is a backup of a rehearsal");
+        } else if (fleet().format() > roster.format()) {
+            FormatCheck.requireNewest(roster, "this backup");
         }
     }
 
@@ -84,7 +126,7 @@ final class BackupReader {
         return archive.read(name).orElseThrow(() -> damaged(name + " is missing"));
     }
 
-    private static OperatorException damaged(String how) {
+    static OperatorException damaged(String how) {
         return refusal("the backup is damaged: " + how);
     }
 

@@ -7,6 +7,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import lamplighter.operator.volumes.Download;
+import lamplighter.operator.volumes.ObjectFiles;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.SavedState;
@@ -20,6 +22,7 @@ public final class BackupWriter {
     private final List<String> rowDigests = new ArrayList<>();
     private final SortedMap<Integer, String> stateDigests = new TreeMap<>();
     private final SortedSet<String> lostApps = new TreeSet<>();
+    private final SortedMap<AppId, String> rootDigests = new TreeMap<>();
     private long apps;
     private long hostnames;
     private long bytes;
@@ -38,6 +41,21 @@ public final class BackupWriter {
         }
     }
 
+    ObjectFiles objectsOf(AppId app) {
+        return new ArchivedObjects(archive, app);
+    }
+
+    /** Its objects are in {@link #objectsOf}. */
+    void volume(AppId app, Download.Copied copied) {
+        archive.write(Manifest.rootFile(app), copied.copy().root());
+        rootDigests.put(app, Manifest.digestOf(copied.copy().root()));
+        bytes += copied.bytes();
+    }
+
+    void noteLost(String app) {
+        lostApps.add(app);
+    }
+
     /** Some more rows of one version of the catalog. */
     public void rows(List<Row> rows) {
         apps += rows.stream()
@@ -52,7 +70,7 @@ public final class BackupWriter {
     }
 
     public Backup.Result finish(Manifest.Fleet fleet) {
-        byte[] manifest = Json.encode(new Manifest(Manifest.FORMAT, fleet, rowDigests, stateDigests));
+        byte[] manifest = Json.encode(new Manifest(Manifest.FORMAT, fleet, rowDigests, stateDigests, rootDigests));
         archive.write(Manifest.DIGEST_FILE, Manifest.digestFileFor(manifest));
         archive.write(Manifest.FILE, manifest);
         return new Backup.Result(fleet.at(), apps, hostnames, bytes + manifest.length, List.copyOf(lostApps));

@@ -8,8 +8,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import lamplighter.operator.FormatCheck;
-import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.operator.recovery.LostApps;
@@ -20,7 +18,6 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.roster.Roster;
 
 /** Gives each of the {@link LostApps} the state that a backup has for its id. The fleet runs on, and no other app is touched. */
 public final class LostStateRestore {
@@ -51,7 +48,7 @@ public final class LostStateRestore {
         backup.verify(progress);
         var stateless = new TreeMap<AppId, SavedState>();
         return session.roster()
-                .thenAccept(this::checkFits)
+                .thenAccept(backup::checkFits)
                 .thenCompose(_ -> LostApps.search(session))
                 .thenCompose(lost -> {
                     lost.forEach(app -> waiting.put(app.id(), app));
@@ -77,16 +74,6 @@ public final class LostStateRestore {
                         List.copyOf(restored),
                         waiting.values().stream().map(AppRow::name).sorted().toList(),
                         List.copyOf(undefined)));
-    }
-
-    /** A rehearsal's apps have the real ones' ids, and state that no customer made. */
-    private void checkFits(Roster roster) {
-        if (backup.fleet().choices().settings().rehearsal()
-                && !roster.settings().rehearsal()) {
-            throw OperatorException.conflict("nothing was restored: this is a backup of a rehearsal");
-        } else if (backup.fleet().format() > roster.format()) {
-            FormatCheck.requireNewest(roster, "this backup");
-        }
     }
 
     private CompletableFuture<Void> give(SortedMap<AppId, SavedState> states) {

@@ -15,6 +15,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.roster.RosterChoices;
+import lamplighter.volume.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows the digests of the catalog's files, in order
  * @param states by slot, the digest of its file. A slot with no state has none.
+ * @param volumes by app, the digest of its volume's root. That names the objects beside it, each of which has checksums of its own.
  */
-public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Integer, String> states) {
+public record Manifest(
+        int format,
+        Fleet fleet,
+        List<String> rows,
+        SortedMap<Integer, String> states,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        SortedMap<AppId, String> volumes) {
     static final int FORMAT = 1;
     /** In place of a slot, for the defined apps that were created while the backup was made. */
     static final int NEWCOMERS = -1;
@@ -72,6 +81,14 @@ public record Manifest(int format, Fleet fleet, List<String> rows, SortedMap<Int
 
     static String statesFile(int slot) {
         return "state/" + (slot == NEWCOMERS ? "new" : slot) + ".json";
+    }
+
+    static String rootFile(AppId app) {
+        return "volumes/" + app + "/root";
+    }
+
+    static String objectFile(AppId app, ObjectId object) {
+        return "volumes/" + app + "/" + object;
     }
 
     static byte[] digestFileFor(byte[] manifest) {

@@ -1,5 +1,6 @@
 package lamplighter.operator.backup;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.KeyId;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.cluster.Profile;
 
 /**
@@ -22,12 +24,15 @@ import lamplighter.protocol.state.cluster.Profile;
  */
 record NeededKeys(Map<KeyId, String> apps) {
     static NeededKeys of(BackupReader backup) {
+        return of(Iterables.concat(Iterables.transform(
+                backup.slotsWithState(), slot -> backup.states(slot).values())));
+    }
+
+    static NeededKeys of(Iterable<SavedState> states) {
         var apps = new LinkedHashMap<KeyId, String>();
-        for (int slot : backup.slotsWithState()) {
-            for (var state : backup.states(slot).values()) {
-                for (String secret : state.versions().next().sealedSecrets().values()) {
-                    apps.putIfAbsent(KeyId.of(secret), state.app());
-                }
+        for (SavedState state : states) {
+            for (String secret : state.versions().next().sealedSecrets().values()) {
+                apps.putIfAbsent(KeyId.of(secret), state.app());
             }
         }
         return new NeededKeys(apps);

@@ -1,5 +1,7 @@
 package lamplighter.operator.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +10,7 @@ import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Cluster;
@@ -92,9 +95,12 @@ final class OneFleet {
                 });
     }
 
-    /** A fleet serves on without any one of its objects. */
-    private static CompletableFuture<Boolean> isEmpty(Context here) {
-        return Stream.of(Cluster.KEY, RosterHead.KEY, Beat.PREFIX, CatalogHead.KEY)
+    /** Only a rehearsal asks. A fleet serves on without any one of its objects, and may keep its volumes here. */
+    private CompletableFuture<Boolean> isEmpty(Context here) {
+        if (!isRehearsal()) {
+            return completedFuture(false);
+        }
+        return Stream.of(Cluster.KEY, RosterHead.KEY, Beat.PREFIX, CatalogHead.KEY, AppVolume.KEYS)
                 .map(prefix -> Futures.list(here, prefix)
                         .thenApply(listing -> listing.entries().isEmpty()))
                 .reduce(
@@ -110,7 +116,9 @@ final class OneFleet {
             throw refusal("this bucket holds a rehearsal. Add --rehearsal, or use an empty bucket");
         } else if (isRehearsal()
                 && !holdsARehearsal
-                && (!isEmpty || (target.equals(backup.origin()) && !isOfARehearsal))) {
+                && (!isEmpty
+                        || target.bucket().equals(backup.choices().settings().volumeBucket())
+                        || (target.equals(backup.origin()) && !isOfARehearsal))) {
             throw refusal("a rehearsal needs an empty bucket of its own, with no 'init'");
         } else if (isOfARehearsal && purpose == Purpose.UNSTATED) {
             throw refusal("this is a backup of a rehearsal, whose real fleet may still run." + CHOICES);

@@ -1,6 +1,7 @@
 package lamplighter.operator.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.KeyId;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.SavedState;
@@ -43,6 +45,9 @@ public final class Restore implements Replacement {
     private final @Nullable OneFleet oneFleet;
     private final boolean checksKeys;
 
+    /** Once they have been restored. A second load must not replace them again, which would push out snapshots. */
+    private @Nullable CompletableFuture<Map<AppId, AppVolume>> volumes;
+
     private Restore(BackupReader backup, NeededKeys keys, @Nullable OneFleet oneFleet, boolean checksKeys) {
         this.checksKeys = checksKeys;
         this.backup = backup;
@@ -54,6 +59,7 @@ public final class Restore implements Replacement {
     public static Restore of(Archive archive, Progress progress) {
         var backup = new BackupReader(archive);
         backup.verify(progress);
+        backup.verifyVolumes(backup.appsWithVolumes(), progress);
         return new Restore(backup, NeededKeys.of(backup), null, true);
     }
 
@@ -118,16 +124,25 @@ public final class Restore implements Replacement {
                         .computeIfAbsent(requireNonNull(rows.app(id)).slot(), _ -> new HashMap<>())
                         .put(id, state));
         rebuild.stayAbove(fleet.highest());
-        return rebuild.eachSlot(
+        if (volumes == null) {
+            volumes = fleet.format() < Format.NEWEST
+                    ? completedFuture(Map.of())
+                    : new VolumesIn(backup, isRehearsal(), rebuild).restore(app -> rows.app(app) != null);
+        }
+        return volumes.thenCompose(records -> rebuild.eachSlot(
                         fleet.slots(),
                         "Writing slots",
-                        slot -> load(rebuild, rows, slot, newcomers.getOrDefault(slot, Map.of())))
+                        slot -> load(rebuild, rows, slot, newcomers.getOrDefault(slot, Map.of()), records)))
                 .thenCompose(
                         _ -> rebuild.writeCatalog(rows, fleet.slotLimit(), fleet.splitting(), fleet.appsEver(), true));
     }
 
     private CompletableFuture<Void> load(
-            Rebuild rebuild, SettledRows rows, int slot, Map<AppId, SavedState> newcomers) {
+            Rebuild rebuild,
+            SettledRows rows,
+            int slot,
+            Map<AppId, SavedState> newcomers,
+            Map<AppId, AppVolume> records) {
         var states = new HashMap<>(newcomers);
         states.putAll(backup.states(slot));
         var kept = new HashMap<AppId, SavedState>();
@@ -135,7 +150,7 @@ public final class Restore implements Replacement {
             AppRow app = rows.app(id);
             if (app != null) { // Otherwise it was deleted while the backup was made.
                 rows.place(app, slot, state.isDefined(), state.versions().status() == Versions.Status.AWAITED);
-                kept.put(id, state);
+                kept.put(id, state.isDefined() ? state.with(state.versions().withVolume(records.get(id))) : state);
                 if (state.hasLoss()) {
                     rebuild.noteLost(app.name(), slot);
                 } else if (state.awaitsOperator()) {

@@ -1,11 +1,13 @@
 package lamplighter.operator.hosts;
 
 import com.google.common.collect.Lists;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
@@ -23,8 +25,8 @@ final class AppDeletion {
     private final CatalogConditions conditions;
     private final FirstRead firstRead;
 
-    private boolean wasKnown;
     private @Nullable AppRow target;
+    private @Nullable AppRow lastKnown;
 
     AppDeletion(String name, Conditions conditions, FirstRead firstRead) {
         this.conditions = new CatalogConditions(conditions, HostChanges.DELETION, name);
@@ -34,6 +36,11 @@ final class AppDeletion {
 
     Stream<String> names() {
         return conditions.namesWith(CatalogDraft.withWildcard(name));
+    }
+
+    /** Once it has been decided: the app, if it may have had a definition. A repeat finds it by the row that it has left. */
+    Optional<AppId> definedTarget() {
+        return Optional.ofNullable(lastKnown).filter(AppRow::defined).map(AppRow::id);
     }
 
     /** Nothing is changed yet if there are parts. */
@@ -57,10 +64,16 @@ final class AppDeletion {
 
     private Decision begin(CatalogDraft draft) {
         if (firstRead.note(draft)) {
-            wasKnown = draft.storedRows(name).stream().anyMatch(AppRow.class::isInstance);
             target = draft.stored().app(name);
+            lastKnown = target != null
+                    ? target
+                    : draft.storedRows(name).stream()
+                            .filter(AppRow.class::isInstance)
+                            .map(AppRow.class::cast)
+                            .max(Comparator.comparingLong(AppRow::version))
+                            .orElse(null);
         }
-        if (!wasKnown) {
+        if (lastKnown == null) {
             throw OperatorException.notFound("there is no app " + name);
         }
         AppRow app = target == null ? null : draft.app(target.ref());

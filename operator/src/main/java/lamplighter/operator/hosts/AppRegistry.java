@@ -19,6 +19,7 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.RequestRow;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.roster.Roster;
@@ -137,6 +138,37 @@ public final class AppRegistry {
                 .thenCompose(read -> requireNonNull(read.app()).isDeleting()
                         ? changes.settle(List.of(read.app())).thenCompose(_ -> create(id, defined, constraint, keys))
                         : completedFuture(read));
+    }
+
+    /**
+     * For a restore: completes with the app that has this id, under whatever name. If there is none, it is made as one that is being created,
+     * with a generation above all that it has had.
+     */
+    public CompletableFuture<AppRow> revive(AppId id, Constraint constraint) {
+        return edit(draft -> {
+                    draft.need(List.of(Range.NAMES));
+                    Optional<AppRow> living = draft.stored()
+                            .rows()
+                            .filter(AppRow.class::isInstance)
+                            .map(AppRow.class::cast)
+                            .filter(app -> app.id().equals(id) && !app.isGone())
+                            .findAny();
+                    AppRow named = living.orElse(draft.app(name));
+                    if (living.isPresent() || (named != null && named.isDeleting())) {
+                        return requireNonNull(named);
+                    } else if (named != null) {
+                        throw OperatorException.conflict(
+                                "nothing was restored: the name %s is now another app's. Give this one a new name with --as"
+                                        .formatted(name));
+                    }
+                    draft.createApp(name, id, constraint);
+                    draft.put(requireNonNull(draft.app(name)).withDefined(true));
+                    draft.raise(name);
+                    return requireNonNull(draft.app(name));
+                })
+                .thenCompose(app -> app.isDeleting()
+                        ? changes.settle(List.of(app)).thenCompose(_ -> revive(id, constraint))
+                        : completedFuture(app));
     }
 
     /** The caller's request id, once it has called {@link #create}. */

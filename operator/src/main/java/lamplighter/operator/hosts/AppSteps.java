@@ -64,9 +64,9 @@ final class AppSteps {
             case MOVED -> give(app, other, drop);
             case DELETING ->
                 other == app.slot()
-                        ? give(app, other, drop)
-                        : give(app, other, drop)
-                                .thenCombine(give(app, app.slot(), drop), (there, here) -> there.flatMap(_ -> here));
+                        ? delete(app, other, drop)
+                        : delete(app, other, drop)
+                                .thenCombine(delete(app, app.slot(), drop), (there, here) -> there.flatMap(_ -> here));
             case NEW, LIVE, GONE -> throw new IllegalArgumentException("app " + app.name() + " is settled");
         };
     }
@@ -135,6 +135,22 @@ final class AppSteps {
                 order,
                 Order.USUAL_LIMIT,
                 binding -> order instanceof Order.Adopt adopt && hasArrived(adopt, binding.fences()),
-                () -> orders.rowOf(app.ref()).thenApply(now -> now.map(Step::of).equals(Optional.of(Step.of(app)))));
+                () -> isStillDue(app));
+    }
+
+    /** The state that it drops is the only record of the app's volume. */
+    private CompletableFuture<Optional<Binding>> delete(AppRow app, int slot, Order.Drop drop) {
+        return orders.give(
+                slot,
+                drop,
+                Order.USUAL_LIMIT,
+                () -> isStillDue(app)
+                        .thenCompose(isDue -> isDue && app.defined()
+                                ? orders.noteVolumes(app, slot).thenApply(_ -> true)
+                                : completedFuture(isDue)));
+    }
+
+    private CompletableFuture<Boolean> isStillDue(AppRow app) {
+        return orders.rowOf(app.ref()).thenApply(now -> now.map(Step::of).equals(Optional.of(Step.of(app))));
     }
 }

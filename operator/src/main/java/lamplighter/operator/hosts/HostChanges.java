@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Orders;
 import lamplighter.operator.Progress;
@@ -25,6 +26,7 @@ import lamplighter.protocol.kernel.Sender;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogReader;
@@ -182,9 +184,20 @@ public final class HostChanges {
                 .thenCompose(decision -> finish(decision.work(), progress).thenApply(_ -> decision.taken()));
     }
 
-    /** Stops the app, and removes its hostnames and its state. Completes with how many hostnames it had. */
+    /** Stops the app, and removes its hostnames, its state and its volume. Completes with how many hostnames it had. */
     public CompletableFuture<Integer> deleteApp(String name) {
-        return delete(name, new AppDeletion(name, conditions, firstRead()), 0);
+        var deletion = new AppDeletion(name, conditions, firstRead());
+        return delete(name, deletion, 0)
+                .thenCompose(hostnames -> deletion.definedTarget()
+                        .map(this::deleteVolumes)
+                        .orElse(Futures.done())
+                        .thenApply(_ -> hostnames));
+    }
+
+    private CompletableFuture<Void> deleteVolumes(AppId app) {
+        return new DeletedVolumes(context)
+                .sweep(app)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unfinished(failure)));
     }
 
     private CompletableFuture<Integer> delete(String name, AppDeletion deletion, int removed) {

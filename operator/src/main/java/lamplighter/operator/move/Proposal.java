@@ -15,6 +15,7 @@ import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
+import lamplighter.operator.StoredVolumes;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
@@ -105,6 +106,10 @@ final class Proposal {
 
     private CompletableFuture<Void> propose(@Nullable ETag earlier) {
         return fleet.roster()
+                .thenCompose(_ -> objectionToVolumes())
+                .thenAccept(objection -> objection.ifPresent(why -> {
+                    throw OperatorException.conflict("nothing was moved: " + why);
+                }))
                 .thenCompose(_ -> requireEmptyTarget())
                 .thenCompose(_ -> requireLoneSource())
                 .thenCompose(_ -> Session.once(whole, Meanwhile::checkNotReplaced))
@@ -120,10 +125,26 @@ final class Proposal {
                 .thenCompose(_ -> answers.objection(fleet.rosters().roster()))
                 .thenCompose(objection -> objection.isPresent() ? completedFuture(objection) : objectionToABeat())
                 .thenCompose(objection -> objection.isPresent()
+                        ? completedFuture(objection.map(why ->
+                                "nothing was moved, since not every node can use %s: %s".formatted(proposed.to(), why)))
+                        : objectionToVolumes().thenApply(late -> late.map(why -> "nothing was moved: " + why)))
+                .thenCompose(objection -> objection.isPresent()
                         ? withdraw(proposal, objection.get())
                         : reserve(proposal)
                                 .thenCompose(_ -> clockLead())
                                 .thenCompose(lead -> decide(proposal, BucketMove.Stage.BEGUN, lead)));
+    }
+
+    /** A move carries none, and the old bucket is emptied afterwards. */
+    private CompletableFuture<Optional<String>> objectionToVolumes() {
+        int[] heads = {0};
+        return (fleet.rosters().roster().format() < Format.NEWEST
+                        ? Futures.done()
+                        : StoredVolumes.eachHead(source, "", (_, _) -> heads[0]++))
+                .thenApply(_ -> Optional.of(
+                                "the bucket holds volumes (%d), which a move would leave behind. Stop the boxes, run 'lamplighter backup DIR', and then 'lamplighter restore DIR %s'"
+                                        .formatted(heads[0], proposed.to().flags()))
+                        .filter(_ -> heads[0] > 0));
     }
 
     /** The beat of a box that has stopped or is silent must be carried too, and the target may not take its name. */
@@ -160,8 +181,7 @@ final class Proposal {
                 .thenCompose(_ -> Futures.delete(target, proposed.markerKey()))
                 .thenCompose(_ -> answers.delete())
                 .thenRun(() -> {
-                    throw OperatorException.conflict("nothing was moved, since not every node can use %s: %s"
-                            .formatted(proposed.to(), objection));
+                    throw OperatorException.conflict(objection);
                 });
     }
 

@@ -23,12 +23,14 @@ import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.operator.Slots;
+import lamplighter.operator.StoredVolumes;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Branch;
@@ -38,6 +40,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +177,27 @@ public final class LostApps {
     }
 
     private CompletableFuture<Boolean> giveDefinitions(AppRow app, long readAt, SavedState given) {
-        Versions versions = given.isDefined() ? given.versions() : app.defined() ? Versions.AWAITED : Versions.NONE;
+        if (!app.defined() && !given.isDefined()) {
+            return giveDefinitions(app, readAt, given, Versions.NONE);
+        }
+        // The record of its volume was lost with them, but the volume was not.
+        Roster roster = session.rosters().roster();
+        Versions versions = given.isDefined() ? given.versions() : Versions.AWAITED;
+        AppVolume recorded = versions.volume();
+        AppVolume usable = recorded != null && roster.settings().rehearsal()
+                ? new AppVolume(recorded.id(), null, recorded.mark())
+                : recorded;
+        return StoredVolumes.of(session.context(), roster, app.id())
+                .thenCompose(found -> giveDefinitions(
+                        app,
+                        readAt,
+                        given,
+                        versions.withVolume(found.filter(
+                                        stored -> usable == null || !stored.id().equals(usable.id()))
+                                .orElse(usable))));
+    }
+
+    private CompletableFuture<Boolean> giveDefinitions(AppRow app, long readAt, SavedState given, Versions versions) {
         boolean[] isLost = {false};
         return changes.orders()
                 .giveWith(

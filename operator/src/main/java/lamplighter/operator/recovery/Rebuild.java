@@ -74,6 +74,7 @@ public final class Rebuild {
     }
 
     private final Session session;
+    private final Halt halt;
     private final Context context;
     private final Progress progress;
     private final LossReport losses;
@@ -93,7 +94,8 @@ public final class Rebuild {
      * @param timings of the fleet that is to start
      * @param earlierAttempt its floor, under which nothing was issued
      */
-    Rebuild(Session session, Progress progress, LossReport losses, Timings timings, long earlierAttempt) {
+    Rebuild(Session session, Halt halt, Progress progress, LossReport losses, Timings timings, long earlierAttempt) {
+        this.halt = halt;
         this.session = session;
         this.context = session.context();
         this.progress = progress;
@@ -115,6 +117,19 @@ public final class Rebuild {
                 // After the bindings, so that in a sound bucket none has a fence above its version.
                 .thenCompose(_ -> catalog.readHead())
                 .thenRun(() -> catalog.head().ifPresent(head -> stayAbove(Math.max(head.version(), head.mark()))));
+    }
+
+    public Session session() {
+        return session;
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    /** Fails unless the fleet is still halted for this rebuild. It goes between the read and the write of an object that the survey has not read. */
+    public CompletableFuture<?> confirmHalt() {
+        return halt.confirm();
     }
 
     /** Before the first write. */

@@ -196,8 +196,8 @@ public final class Recovery {
     }
 
     private CompletableFuture<Rebuild> rebuild(long earlierAttempt, int attemptsLeft) {
-        var rebuild =
-                new Rebuild(session, progress, losses, new Timings(chosen().settings(), fence.boxes()), earlierAttempt);
+        var rebuild = new Rebuild(
+                session, halt, progress, losses, new Timings(chosen().settings(), fence.boxes()), earlierAttempt);
         return rebuild.survey()
                 .thenCompose(_ -> Futures.object(context, Testimony.KEY))
                 .thenCompose(testimony -> {

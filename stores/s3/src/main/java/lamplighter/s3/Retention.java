@@ -21,8 +21,8 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
     /** Storage classes from which an object must be restored before it can be read. */
     private static final List<String> ARCHIVES = List.of("GLACIER", "DEEP_ARCHIVE");
 
-    private static final List<String> FOLDERS =
-            List.of("cluster", "roster", "rosters/", "beats/", "apps/", "catalog/", "edges", "state/", "format-3/");
+    private static final List<String> FOLDERS = List.of(
+            "cluster", "roster", "rosters/", "beats/", "apps/", "catalog/", "edges", "state/", "volumes/", "format-3/");
 
     static Retention parse(byte[] versioning, byte[] lifecycle, byte[] lock, String clusterPrefix) {
         // Our objects have no tags, so a rule that selects by tag never applies to them.

@@ -259,6 +259,19 @@ public record Versions(
         return new Versions(status, current, earlier, deploying, log, changed, failure, history, symptoms, other);
     }
 
+    /** The same, for an app that must not run until an operator has finished with it. */
+    public Versions awaitingOperator() {
+        Versions ended = endDeploy(Ending.INTERRUPTED, "the app was restored");
+        return new Versions(
+                Status.AWAITED, current, earlier, null, ended.log, changed, failure, history, symptoms, volume);
+    }
+
+    /** A backup's versions, in place of these. It counts as a change, so later versions are numbered above both. */
+    public Versions restoredTo(Versions backup, String request) {
+        var outcome = new Outcome(request, Math.max(lastAsked(), backup.lastAsked()) + 1, Ending.APPLIED, null, null);
+        return backup.with(null, List.of(outcome)).withVolume(volume);
+    }
+
     /** The first volume to be stored stands. */
     public Versions volumeMade(AppVolume made) {
         return volume == null && !equals(NONE) ? withVolume(made) : this;

@@ -17,6 +17,7 @@ import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.CheckedGet;
+import lamplighter.protocol.state.app.AppVolume;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,10 @@ public final class ClusterBucket implements Bucket {
 
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        if (isOfAVolume(key)) {
+            whole.get(key, known, reply);
+            return;
+        }
         find(
                 key,
                 reply::accept,
@@ -85,17 +90,29 @@ public final class ClusterBucket implements Bucket {
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
-        find("", reply::accept, bucket -> bucket.put(write, reply));
+        placeOf(write.key(), reply::accept, bucket -> bucket.put(write, reply));
     }
 
     @Override
     public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
-        find("", reply::accept, bucket -> bucket.list(prefix, continuation, reply));
+        placeOf(prefix, reply::accept, bucket -> bucket.list(prefix, continuation, reply));
     }
 
     @Override
     public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
-        find("", reply::accept, bucket -> bucket.delete(key, version, reply));
+        placeOf(key, reply::accept, bucket -> bucket.delete(key, version, reply));
+    }
+
+    private static boolean isOfAVolume(String key) {
+        return key.startsWith(AppVolume.KEYS);
+    }
+
+    private void placeOf(String key, Consumer<Failure> failed, Consumer<Bucket> call) {
+        if (isOfAVolume(key)) {
+            call.accept(whole);
+        } else {
+            find("", failed, call);
+        }
     }
 
     private void find(String toRead, Consumer<Failure> failed, Consumer<Bucket> call) {

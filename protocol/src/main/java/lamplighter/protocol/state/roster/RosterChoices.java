@@ -33,8 +33,10 @@ public record RosterChoices(long epoch, Settings settings, SortedSet<String> dra
         return key == null ? this : new RosterChoices(epoch, settings.withSecretKey(key), drained, classes);
     }
 
+    /** A rehearsal keeps its volumes in its own bucket, away from those of the real apps, whose ids it has. */
     public RosterChoices withRehearsal(boolean value) {
-        return new RosterChoices(epoch, settings.withRehearsal(value), drained, classes);
+        Settings next = settings.withRehearsal(value);
+        return new RosterChoices(epoch, value ? next.withVolumeBucket(null) : next, drained, classes);
     }
 
     /** A roster that starts afresh with these choices. */

@@ -10,6 +10,11 @@ public final class BackupFolder implements Archive {
     private final Map<String, byte[]> files = new HashMap<>();
 
     @Override
+    public void delete(String name) {
+        files.remove(name);
+    }
+
+    @Override
     public void write(String name, byte[] content) {
         files.put(name, content);
     }

@@ -1,0 +1,72 @@
+package lamplighter.cli.volumes;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
+import lamplighter.operator.OperatorException;
+import lamplighter.operator.volumes.Upload;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.Staging;
+import lamplighter.volume.StoredObject;
+import lamplighter.volume.tree.ObjectSink;
+import lamplighter.volume.tree.Quota;
+
+/** Uploads an archive as it is read. A thread of its own reads and unpacks it, and waits while too many puts are under way. */
+final class ArchiveUpload implements Upload {
+    /** Of 1 MiB each. At 60 ms for a put, they fill a link of 8 Gbit/s. */
+    private static final int PUTS_AT_ONCE = 64;
+
+    private final TarReader archive;
+    private final Definition definition;
+    private final Executor protocol;
+    private final LongConsumer progress;
+    private final Semaphore room = new Semaphore(PUTS_AT_ONCE);
+
+    /** @param progress hears how much of the archive has been read */
+    ArchiveUpload(InputStream in, Definition definition, Executor protocol, LongConsumer progress) {
+        archive = new TarReader(in);
+        this.definition = definition;
+        this.protocol = protocol;
+        this.progress = progress;
+    }
+
+    @Override
+    public CompletableFuture<Upload.Result> into(Staging staging) {
+        return CompletableFuture.supplyAsync(
+                        () -> unpack(staging),
+                        task -> Thread.ofPlatform().daemon().start(task))
+                .whenCompleteAsync((_, _) -> {}, protocol);
+    }
+
+    private Upload.Result unpack(Staging staging) {
+        var sink = new ObjectSink() {
+            @Override
+            public ObjectId add(byte[] body) {
+                StoredObject object = staging.make(body);
+                room.acquireUninterruptibly();
+                protocol.execute(() -> {
+                    var _ = staging.put(object).thenRun(room::release);
+                });
+                progress.accept(archive.position());
+                return object.id();
+            }
+
+            /** The new head will not name it, so a collector deletes it. */
+            @Override
+            public void drop(ObjectId object) {}
+        };
+        try {
+            return new Unpacking(archive, definition.folders(), Quota.of(definition.volumeBytes()), sink).run();
+        } catch (BadArchive | IOException e) {
+            throw new OperatorException(
+                    OperatorException.Kind.INVALID,
+                    "nothing was changed, since the archive cannot be used: " + e.getMessage());
+        } finally {
+            room.acquireUninterruptibly(PUTS_AT_ONCE);
+        }
+    }
+}

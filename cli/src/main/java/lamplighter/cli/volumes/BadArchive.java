@@ -1,0 +1,14 @@
+package lamplighter.cli.volumes;
+
+/** Why an archive is refused. */
+final class BadArchive extends Exception {
+    BadArchive(String why) {
+        super(why);
+    }
+
+    static void when(boolean condition, String why) throws BadArchive {
+        if (condition) {
+            throw new BadArchive(why);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package lamplighter.cli.volumes;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import lamplighter.cli.common.Converters;
+import lamplighter.cli.common.OperatorCommand;
+import lamplighter.operator.volumes.Download;
+import lamplighter.operator.volumes.Export;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        description = {
+            "Writes an app's volume to standard output, as a tar archive. The app runs on.",
+            "The archive shows one moment, with every write that was confirmed before the command began."
+        },
+        footer = "%nExample:%n  lamplighter volumes export shop > shop.tar")
+final class ExportVolumeCommand extends OperatorCommand {
+    @Parameters(paramLabel = "APP", converter = Converters.App.class, description = "The app's name.")
+    private String app;
+
+    @Option(
+            names = "--temp",
+            paramLabel = "DIR",
+            defaultValue = "${env:TMPDIR:-/tmp}",
+            description = "Where the volume is kept until it is written (default: ${DEFAULT-VALUE}).")
+    private Path temp;
+
+    @Option(
+            names = "--even-if-older",
+            description = "Exports what is left of a volume that the bucket has taken back to an older version.")
+    private boolean evenIfOlder;
+
+    @Override
+    protected int run() throws IOException {
+        if (isOnATerminal()) {
+            throw wrongUsage("send the archive to a file or a pipe, as in: lamplighter volumes export APP > FILE.tar");
+        }
+        try (var spool = new Spool(temp)) {
+            Export export = await(context -> Export.of(context, app, spool, evenIfOlder, progress()));
+            var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+            new Packing(export, spool, new TarWriter(out), Download.Meter.showing("Writing", progress())).run();
+        } finally {
+            progress().clear();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,51 @@
+package lamplighter.cli.volumes;
+
+import java.io.BufferedInputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.nio.file.Path;
+import java.util.Optional;
+import lamplighter.cli.common.ConditionOptions;
+import lamplighter.cli.hosts.AppCommand;
+import lamplighter.node.operations.VolumeJson;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "import",
+        description = {
+            "Replaces an app's volume with the tar archive on standard input, whole or not at all, and restarts the app.",
+            "Members are named as in the container, without the leading slash. It takes a snapshot first, so that this can be undone."
+        },
+        footer = "%nExample:%n  tar -C /srv/shop -c data | lamplighter volumes import shop")
+final class ImportVolumeCommand extends AppCommand {
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
+
+    @Override
+    protected int run() {
+        if (isOnATerminal()) {
+            throw wrongUsage("give the archive on standard input, as in: lamplighter volumes import APP < FILE.tar");
+        }
+        var in = new BufferedInputStream(new FileInputStream(FileDescriptor.in), 1 << 16);
+        long known = Path.of("/dev/stdin").toFile().length();
+        Optional<String> undo = operate(operator -> operator.volumeOf(app)
+                .replace(definition -> new ArchiveUpload(
+                        in,
+                        definition,
+                        operator.context().scheduler(),
+                        read -> progress()
+                                .update(
+                                        known > 0 ? "Importing, in MiB" : "Importing, in MiB of the quota",
+                                        read >> 20,
+                                        (known > 0 ? known : definition.volumeBytes()) >> 20))));
+        report(
+                VolumeJson.replaced(app, undo.orElse(null)),
+                "Imported the volume of %s. %s"
+                        .formatted(
+                                app,
+                                undo.map("To undo that, restore the snapshot %s."::formatted)
+                                        .orElse("The one before it was lost.")));
+        return 0;
+    }
+}

@@ -1,0 +1,122 @@
+package lamplighter.cli.volumes;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import lamplighter.operator.volumes.Download;
+import lamplighter.operator.volumes.Export;
+import lamplighter.volume.tree.Entry;
+import lamplighter.volume.tree.Folder;
+import lamplighter.volume.tree.Inode;
+import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Piece;
+import lamplighter.volume.tree.RegularFile;
+import lamplighter.volume.tree.Symlink;
+import lamplighter.volume.tree.Tree;
+
+/** Writes a copied volume as an archive: the app's folders, or all that is kept if it has none. Sockets are left out, as tar does. */
+final class Packing {
+    private static final int CHUNK = 1 << 20;
+
+    private record Named(String path, Inode inode) {}
+
+    private final Tree tree;
+    private final List<String> folders;
+    private final TarWriter archive;
+    private final Spool spool;
+    private final Download.Meter meter;
+    private final Map<Inode, String> firstNames = new IdentityHashMap<>();
+    private final ByteBuffer buffer = ByteBuffer.allocate(CHUNK);
+
+    Packing(Export export, Spool spool, TarWriter archive, Download.Meter meter) {
+        tree = export.copy().soundIndex().tree();
+        folders = export.folders();
+        this.spool = spool;
+        this.archive = archive;
+        this.meter = meter;
+    }
+
+    void run() throws IOException {
+        meter.add(0, tree.usage().bytes());
+        Deque<Named> waiting = new ArrayDeque<>();
+        for (String folder : folders.isEmpty() ? List.of("") : folders) {
+            List<String> path = Unpacking.namesIn(Member.asBytes(folder));
+            Inode found = tree.root();
+            for (String name : path) {
+                found = found instanceof Folder parent ? parent.child(name) : null;
+            }
+            if (found != null) {
+                waiting.add(new Named(String.join("/", path), found));
+            }
+        }
+        for (Named next = waiting.poll(); next != null; next = waiting.poll()) {
+            if (next.inode() instanceof Folder folder) {
+                String path = next.path().isEmpty() ? "" : next.path() + "/";
+                if (!path.isEmpty() && !folder.isPlaceholder()) {
+                    begin(path, Member.Kind.FOLDER, "", folder);
+                }
+                var entries = new ArrayList<Entry>();
+                folder.list(0, entries::add);
+                entries.sort(Comparator.comparing(Entry::name).reversed());
+                entries.forEach(entry -> waiting.push(new Named(path + entry.name(), entry.inode())));
+            } else if ((next.inode().mode() & Inode.TYPE) != Inode.SOCKET) {
+                write(next.path(), next.inode());
+            }
+        }
+        archive.finish();
+    }
+
+    private void write(String path, Inode inode) throws IOException {
+        String first = inode.links() > 1 ? firstNames.putIfAbsent(inode, path) : null;
+        if (first != null) {
+            begin(path, Member.Kind.HARD_LINK, first, inode);
+        } else if (inode instanceof Symlink link) {
+            begin(path, Member.Kind.SYMLINK, link.target(), inode);
+        } else if (inode instanceof RegularFile file) {
+            writeFile(path, file);
+        } else {
+            begin(path, Member.Kind.FIFO, "", inode);
+        }
+    }
+
+    private void writeFile(String path, RegularFile file) throws IOException {
+        List<Member.Part> parts = tree.data().parts(file, Member.BLOCK).stream()
+                .map(range -> new Member.Part(range.lowerEndpoint(), range.upperEndpoint() - range.lowerEndpoint()))
+                .toList();
+        archive.begin(member(path, Member.Kind.FILE, "", file, file.size(), parts));
+        for (Member.Part part : parts) {
+            for (long done = 0; done < part.length(); done += CHUNK) {
+                int length = (int) Math.min(CHUNK, part.length() - done);
+                for (Piece piece : tree.data()
+                        .read(file, part.offset() + done, buffer.clear().limit(length))) {
+                    spool.fill(piece, buffer);
+                }
+                archive.write(buffer.array(), length);
+                meter.add(length, 0);
+            }
+        }
+    }
+
+    private void begin(String path, Member.Kind kind, String target, Inode inode) throws IOException {
+        archive.begin(member(path, kind, target, inode, 0, List.of()));
+    }
+
+    private static Member member(
+            String path, Member.Kind kind, String target, Inode inode, long size, List<Member.Part> parts) {
+        return new Member(
+                path,
+                kind,
+                target,
+                inode.mode() & ~Inode.TYPE,
+                new Owner(inode.uid(), inode.gid()),
+                inode.modified(),
+                size,
+                parts);
+    }
+}

@@ -1,0 +1,47 @@
+package lamplighter.node.operations;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import java.util.Optional;
+import lamplighter.operator.volumes.VolumeReport;
+import org.jspecify.annotations.Nullable;
+
+/** What is said of volumes. */
+public final class VolumeJson {
+    private VolumeJson() {}
+
+    public static ObjectNode of(VolumeReport volume) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        volume.folders().forEach(json.putArray("folders")::add);
+        json.put("bytes", volume.size().bytes())
+                .put("quota_bytes", volume.quotaBytes())
+                .put("files", volume.size().files())
+                .put("saves", volume.saves())
+                .put("saved_at", Objects.toString(volume.savedAt(), null))
+                .put("id", volume.id())
+                .put("bucket", volume.bucket())
+                .put("damage", volume.damage());
+        var snapshots = json.putArray("snapshots");
+        volume.snapshots()
+                .forEach(one -> snapshots
+                        .addObject()
+                        .put("id", one.id())
+                        .put("at", one.at().toString()));
+        return json;
+    }
+
+    public static ObjectNode addTo(ObjectNode app, Optional<VolumeReport> volume) {
+        volume.ifPresent(found -> app.set("volume", of(found)));
+        return app;
+    }
+
+    public static ObjectNode snapshot(String app, String id) {
+        return JsonNodeFactory.instance.objectNode().put("app", app).put("snapshot", id);
+    }
+
+    /** @param undo null if the volume was lost */
+    public static ObjectNode replaced(String app, @Nullable String undo) {
+        return JsonNodeFactory.instance.objectNode().put("app", app).put("undo_snapshot", undo);
+    }
+}

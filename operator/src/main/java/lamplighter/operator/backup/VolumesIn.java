@@ -1,0 +1,106 @@
+package lamplighter.operator.backup;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import lamplighter.operator.Session;
+import lamplighter.operator.StoredVolumes;
+import lamplighter.operator.recovery.Rebuild;
+import lamplighter.operator.volumes.Download;
+import lamplighter.operator.volumes.Heads;
+import lamplighter.operator.volumes.VolumeCopy;
+import lamplighter.protocol.kernel.calls.Fanout;
+import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.volume.ReadResult;
+import lamplighter.volume.Retention;
+import lamplighter.volume.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a backup's volumes into a halted fleet, and deletes none. An app's present volume gets the backup's files after a snapshot, and
+ * is left as it is if the backup has none. A rehearsal looks in no bucket but its own.
+ */
+final class VolumesIn {
+    private static final int AT_ONCE = 8;
+
+    private final BackupReader backup;
+    private final boolean isRehearsal;
+    private final Rebuild rebuild;
+    private final Session session;
+    private final Download.Meter meter;
+    private final Map<AppId, AppVolume> records = new HashMap<>();
+
+    VolumesIn(BackupReader backup, boolean isRehearsal, Rebuild rebuild) {
+        this.backup = backup;
+        this.isRehearsal = isRehearsal;
+        this.rebuild = rebuild;
+        session = rebuild.session();
+        meter = Download.Meter.showing("Restoring volumes", rebuild.progress());
+    }
+
+    /** Completes with the record that each app is to have, if any. */
+    CompletableFuture<Map<AppId, AppVolume>> restore(Predicate<AppId> isRestored) {
+        var recorded = new TreeMap<AppId, AppVolume>();
+        for (int slot : backup.slotsWithState()) {
+            backup.states(slot).forEach((app, state) -> {
+                if (isRestored.test(app) && state.versions().volume() instanceof AppVolume volume) {
+                    recorded.put(app, volume);
+                }
+            });
+        }
+        List<String> buckets = Stream.concat(
+                        recorded.values().stream().map(AppVolume::bucket), Stream.of(usualBucket()))
+                .filter(bucket -> bucket != null && !isRehearsal)
+                .toList();
+        return StoredVolumes.find(session.context(), buckets, null)
+                .thenCompose(present -> {
+                    records.putAll(present);
+                    return Fanout.each(
+                            recorded.entrySet(),
+                            AT_ONCE,
+                            one -> restore(one.getKey(), one.getValue(), present.get(one.getKey())));
+                })
+                .thenApply(_ -> records);
+    }
+
+    private CompletableFuture<?> restore(AppId app, AppVolume recorded, @Nullable AppVolume present) {
+        var fresh = new AppVolume(AppVolume.newId(app, session.context()), usualBucket(), 0);
+        Optional<VolumeCopy> copy = backup.volume(app);
+        if (copy.isEmpty()) {
+            if (recorded.mark() > 0) {
+                // It was lost before the backup, so the app must be refused, unless the volume has come back since.
+                records.put(
+                        app,
+                        present == null
+                                ? fresh.savedUpTo(recorded.mark())
+                                : present.id().equals(recorded.id()) ? present.savedUpTo(recorded.mark()) : present);
+            }
+            return Futures.done();
+        }
+        return (present == null
+                        ? CompletableFuture.<ReadResult>completedFuture(new ReadResult.Absent())
+                        : new Heads(session, present).readWhole())
+                .thenCompose(read -> {
+                    View view = read instanceof ReadResult.Found(View found) ? found : null;
+                    var heads = new Heads(session, present == null || view == null ? fresh : present);
+                    return copy.get()
+                            .upload(meter)
+                            .stage(
+                                    heads.store().stage(view),
+                                    Retention.UNDO.id(session.context().uniqueId()))
+                            .thenCompose(edit -> heads.edit(edit, rebuild::confirmHalt))
+                            .thenAccept(mark -> records.put(app, heads.volume().savedUpTo(mark.sequence())));
+                });
+    }
+
+    private @Nullable String usualBucket() {
+        return isRehearsal ? null : backup.fleet().choices().settings().volumeBucket();
+    }
+}

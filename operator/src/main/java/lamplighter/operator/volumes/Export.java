@@ -1,0 +1,47 @@
+package lamplighter.operator.volumes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.Progress;
+import lamplighter.operator.Session;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.app.AppVolume;
+
+/**
+ * An app's volume in local files, as it was at one moment after the export began.
+ *
+ * @param folders those that the app has now
+ */
+public record Export(VolumeCopy copy, List<String> folders) {
+    /** @param evenIfOlder whether to take a head that is older than the last that was recorded */
+    public static CompletableFuture<Export> of(
+            Context context, String name, ObjectFiles files, boolean evenIfOlder, Progress progress) {
+        return VolumeReport.appWithOne(context, name).thenCompose(app -> {
+            List<String> folders = app.versions().current().folders();
+            AppVolume recorded = app.versions().volume();
+            var empty = new Export(new VolumeCopy(new byte[0], files), folders);
+            if (recorded == null) {
+                return completedFuture(empty);
+            }
+            var volume = new AppVolume(
+                    recorded.id(), recorded.bucket(), evenIfOlder ? Math.min(1, recorded.mark()) : recorded.mark());
+            return Session.once(
+                            context,
+                            session -> session.roster()
+                                    .thenCompose(_ -> new Download(
+                                                    new Heads(session, volume),
+                                                    files,
+                                                    Download.Meter.showing("Fetching", progress),
+                                                    Download.askingOwner(
+                                                            context, app.app().ref(), volume))
+                                            .run()))
+                    .thenApply(result -> switch (result) {
+                        case Download.Copied copied -> new Export(copied.copy(), folders);
+                        case Download.Absent() -> empty;
+                        case Download.Lost(String reason) -> throw Heads.loss(reason);
+                    });
+        });
+    }
+}

@@ -1,0 +1,62 @@
+package lamplighter.operator.volumes;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.OperatorException;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.binding.DefinitionEdit;
+import lamplighter.protocol.state.binding.Order;
+import lamplighter.volume.Ending;
+import lamplighter.volume.Staging;
+
+/**
+ * Puts an upload in the place of an app's volume, whole or not at all. The app runs on during the upload. A volume that is lost cannot be
+ * edited, so the app gets a new one, and what is left of the old stays until the app is deleted.
+ */
+public final class Replacing {
+    private final AppAtHand app;
+    private final AppVolume present;
+    private final AppVolume target;
+    private final VolumeEdit edit;
+
+    private Replacing(AppAtHand app, AppVolume present, AppVolume target, VolumeEdit edit) {
+        this.app = app;
+        this.present = present;
+        this.target = target;
+        this.edit = edit;
+    }
+
+    /** Uploads, and changes nothing that the app can see. */
+    public static CompletableFuture<Replacing> stage(
+            AppAtHand app, AppAtHand.Found found, AppVolume present, Upload upload, String undo) {
+        return new Heads(app.session(), present).readWhole().thenCompose(read -> {
+            boolean isLost = read instanceof Ending.StateLost;
+            AppVolume target = isLost ? app.newVolume(found) : present;
+            Staging staging = new Heads(app.session(), target).store().stage(isLost ? null : Heads.viewOf(read));
+            return upload.stage(staging, undo).thenApply(edit -> new Replacing(app, present, target, edit));
+        });
+    }
+
+    /** Completes with the snapshot of the version that was replaced, unless that was lost. */
+    public CompletableFuture<Optional<String>> finish() {
+        if (target.equals(present)) {
+            return app.edit(present, edit).thenApply(_ -> Optional.of(edit.snapshot()));
+        }
+        return new Heads(app.session(), target)
+                .edit(edit, app::read)
+                .thenCompose(mark -> app.amend((ref, state) -> {
+                    String id = state.versions().volume() instanceof AppVolume now ? now.id() : "";
+                    if (!id.equals(present.id()) && !id.equals(target.id())) {
+                        throw OperatorException.conflict(
+                                "app %s was given another volume while this ran".formatted(ref.name()));
+                    }
+                    return Optional.<DefinitionEdit>of(
+                                    new DefinitionEdit.SetVolume(ref, target.savedUpTo(mark.sequence())))
+                            .filter(_ -> id.equals(present.id()));
+                }))
+                .thenCompose(
+                        _ -> app.give(found -> new Order.Restart(found.row().id(), edit.snapshot())))
+                .thenApply(_ -> Optional.empty());
+    }
+}

@@ -1,0 +1,25 @@
+package lamplighter.operator.volumes;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.Staging;
+
+/** Where a volume's next version comes from. */
+@FunctionalInterface
+public interface Upload {
+    /** @param objects those that the root uses */
+    record Result(byte[] root, Collection<ObjectId> objects) {}
+
+    /** Completes on the protocol thread, and also fails only once none of its puts is under way. */
+    CompletableFuture<Result> into(Staging staging);
+
+    /** Completes with the edit that puts it in place. One that is refused leaves nothing behind. */
+    default CompletableFuture<VolumeEdit> stage(Staging staging, String undo) {
+        return into(staging)
+                .exceptionallyCompose(
+                        failure -> staging.abandon().thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                .thenCompose(result -> staging.finish(result.root(), result.objects(), undo));
+    }
+}

@@ -1,0 +1,108 @@
+package lamplighter.operator.volumes;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import lamplighter.operator.Meanwhile;
+import lamplighter.operator.OperatorException;
+import lamplighter.operator.Session;
+import lamplighter.operator.apps.AppConditions;
+import lamplighter.operator.hosts.HostChanges;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Names;
+import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Retention;
+
+/**
+ * The commands that change one app's volume. Each completes with the id of the snapshot that it took. Under a request id that id is always
+ * the same, so the volume's head shows a repeat that the change has been made, even if the first call never heard so.
+ */
+public record VolumeCommands(Context context, HostChanges changes, String name) {
+    private static final String NO_SNAPSHOT = "-";
+
+    public CompletableFuture<String> snapshot() {
+        return change(
+                Retention.MANUAL,
+                (app, _, volume, id) -> app.edit(volume, VolumeEdit.taking(id)).thenApply(_ -> id),
+                "volumes snapshot",
+                name);
+    }
+
+    public CompletableFuture<String> restore(String snapshot) {
+        return change(
+                Retention.UNDO,
+                (app, _, volume, id) -> new Heads(app.session(), volume)
+                        .read()
+                        .thenApply(Heads::viewOf)
+                        .thenCompose(view -> {
+                            var edit = new VolumeEdit(id, snapshot, null);
+                            if (view == null || (!view.shows(edit) && view.objectionTo(edit) != null)) {
+                                throw OperatorException.notFound(
+                                        "%s has no snapshot %s; 'lamplighter volumes show %s' lists them"
+                                                .formatted(name, Names.quote(snapshot), name));
+                            }
+                            return app.edit(volume, edit).thenApply(_ -> id);
+                        }),
+                "volumes restore",
+                name,
+                snapshot);
+    }
+
+    /**
+     * Completes with nothing if the volume was lost, so that there was no version to keep.
+     *
+     * @param upload given the definition, which says what the volume may hold
+     */
+    public CompletableFuture<Optional<String>> replace(Function<Definition, Upload> upload) {
+        return change(
+                        Retention.UNDO,
+                        (app, found, volume, id) -> {
+                            Definition definition = found.state().versions().current();
+                            if (definition.folders().isEmpty()) {
+                                throw VolumeReport.none(name);
+                            }
+                            return Replacing.stage(app, found, volume, upload.apply(definition), id)
+                                    .thenCompose(Replacing::finish)
+                                    .thenApply(undo -> undo.orElse(NO_SNAPSHOT));
+                        },
+                        "volumes import",
+                        name)
+                .thenApply(undo -> Optional.of(undo).filter(_ -> !undo.equals(NO_SNAPSHOT)));
+    }
+
+    private interface Change {
+        CompletableFuture<String> make(AppAtHand app, AppAtHand.Found found, AppVolume volume, String snapshot);
+    }
+
+    private CompletableFuture<String> change(Retention kind, Change change, Object... command) {
+        String unique = context.sender()
+                .conditions()
+                .request(command)
+                .map(RequestId::id)
+                .orElseGet(context::uniqueId);
+        return AppConditions.once(
+                context,
+                List.of(name),
+                () -> Session.once(context, session -> {
+                    var app = new AppAtHand(session, changes, name, null);
+                    return app.read().thenCompose(found -> {
+                        check(session, found);
+                        return app.volumeOr(found, app.newVolume(found))
+                                .thenCompose(
+                                        volume -> change.make(app, found, volume, kind.id(unique.substring(0, 12))));
+                    });
+                }),
+                command);
+    }
+
+    private void check(Session session, AppAtHand.Found found) {
+        AppConditions.checkId(context, found.row());
+        Meanwhile.checkNotRecovered(
+                context.sender(), found.roster().floor(), session.rosters().storeClock());
+        VolumeReport.requireOne(name, found.state());
+    }
+}
