@@ -1,6 +1,7 @@
 """Keeps notes under /data in three ways, and never syncs: in SQLite with a WAL, in SQLite with a journal, and as plain files.
 
-POST /KIND/NOTE adds one. GET /KIND lists them, one a line. GET /box names the box, and GET /log writes to /data/visits.log.
+POST /KIND/NOTE adds one. GET /KIND lists them, one a line. POST /stream/NOTE adds files, and tells of each in a piece of its reply.
+So does GET /stream/NOTE as a WebSocket. Any other GET names the box.
 """
 
 import os
@@ -8,6 +9,7 @@ import signal
 import sqlite3
 import sys
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -46,15 +48,29 @@ def notes(kind: str) -> list[str]:
 class Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         _, kind, note = self.path.split("/")
+        if kind == "stream":
+            self.send_response(200)
+            self.end_headers()
+            self.stream(note, framed=False)
+            return
         with LOCK:
             add(kind, note)
         self.answer("")
 
+    def stream(self, name: str, framed: bool) -> None:
+        for number in range(10):
+            with LOCK:
+                add("files", f"{name}-{number}")
+            told = f"{name}-{number};".encode()
+            self.wfile.write(bytes([0x81, len(told)]) + told if framed else told)
+            time.sleep(0.02)
+
     def do_GET(self) -> None:
         kind = self.path.strip("/")
-        if kind == "log":
-            with (DATA / "visits.log").open("a") as log:
-                log.write("a visit\n")
+        if kind.startswith("stream/"):
+            self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+            self.stream(kind.removeprefix("stream/"), framed=True)
+            return
         with LOCK:
             lines = notes(kind) if kind in ("files", *DATABASES) else [os.environ["LAMPLIGHTER_BOX"]]
         self.answer("\n".join(lines))

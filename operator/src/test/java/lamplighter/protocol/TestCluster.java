@@ -96,6 +96,11 @@ public final class TestCluster {
     /** The digest that a deploy finds under any tag. */
     public String tagged = "first";
 
+    /** What every image declares as a {@code VOLUME}. */
+    public List<String> imageFolders = List.of();
+
+    public boolean keepsVolumes;
+
     public Duration lookupTakes = Duration.ofMillis(300);
 
     public final List<Definition> lookedUp = new ArrayList<>();
@@ -400,11 +405,16 @@ public final class TestCluster {
         }
 
         @Override
+        public boolean keepsVolumes() {
+            return keepsVolumes;
+        }
+
+        @Override
         public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
             lookedUp.add(definition);
             ImageLookup result = definition.image().equals(Optional.of("unknown"))
                     ? new ImageLookup.Missing("there is no such tag")
-                    : new ImageLookup.Found(tagged);
+                    : new ImageLookup.Found(tagged, imageFolders);
             context.after(lookupTakes, () -> answer.accept(result));
         }
 

@@ -371,10 +371,13 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     @Override
     public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
         var found = new AtomicReference<>(new ImageLookup.Found(null));
-        guard.lookUpTag(
-                newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()),
-                found::set,
-                failure -> answer.accept(failure.isPresent() ? new ImageLookup.Missing(failure.get()) : found.get()));
+        Consumer<Optional<String>> ended =
+                failure -> answer.accept(failure.isPresent() ? new ImageLookup.Missing(failure.get()) : found.get());
+        if (definition.lacksDigest() || definition.image().orElse("").contains("@")) {
+            guard.lookUpTag(newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()), found::set, ended);
+        } else { // Its tag may have moved on, so only the build that it runs can say which folders it has.
+            fetch(app, definition, Urgency.PLANNED, found::set, ended);
+        }
     }
 
     private static Definition onlyImageOf(Definition definition) {

@@ -1,13 +1,19 @@
 package lamplighter.e2e.containers;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +31,7 @@ final class NoteWriters implements AutoCloseable {
     private final AtomicInteger numbers = new AtomicInteger();
     private final Map<String, Set<String>> confirmed =
             KINDS.stream().collect(Collectors.toMap(kind -> kind, _ -> ConcurrentHashMap.newKeySet()));
+    private final Map<String, Integer> streamed = new ConcurrentHashMap<>(Map.of("POST", 0, "GET", 0));
     private final List<Thread> clients = new ArrayList<>();
     private volatile boolean areWriting;
 
@@ -40,6 +47,12 @@ final class NoteWriters implements AutoCloseable {
             clients.add(Thread.ofPlatform().daemon().start(() -> repeat(() -> write(kind))));
             clients.add(Thread.ofPlatform().daemon().start(() -> repeat(() -> read(kind))));
         }
+        clients.add(Thread.ofPlatform()
+                .daemon()
+                .start(() -> repeat(() -> stream("POST", "Content-Length: 0\r\nConnection: close"))));
+        clients.add(Thread.ofPlatform()
+                .daemon()
+                .start(() -> repeat(() -> stream("GET", "Connection: Upgrade\r\nUpgrade: websocket"))));
         awaitMore();
         return this;
     }
@@ -62,6 +75,26 @@ final class NoteWriters implements AutoCloseable {
         }
     }
 
+    /** Each piece or frame confirms a note, even if the reply is then cut. */
+    private void stream(String method, String headers) {
+        URI address = URI.create("http://" + edge.listen());
+        try (var socket = new Socket(address.getHost(), address.getPort())) {
+            socket.setSoTimeout((int) Cluster.PATIENCE.toMillis());
+            socket.getOutputStream()
+                    .write("%s /stream/note-%d HTTP/1.1\r\nHost: %s\r\n%s\r\n\r\n"
+                            .formatted(method, numbers.incrementAndGet(), hostname, headers)
+                            .getBytes(ISO_8859_1));
+            var reply = new Scanner(socket.getInputStream(), ISO_8859_1);
+            while (reply.findWithinHorizon("(note-\\d+-\\d);|HTTP/1.1 5", 0) != null
+                    && reply.match().group(1) != null) {
+                confirmed.get("files").add(reply.match().group(1));
+                streamed.merge(method, 1, Integer::sum);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** What has been seen must never vanish, even if its writer was not answered. */
     private void read(String kind) {
         HttpResponse<String> reply = edge.request("GET", hostname, "/" + kind);
@@ -72,6 +105,10 @@ final class NoteWriters implements AutoCloseable {
     }
 
     void awaitMore() {
+        Map.copyOf(streamed)
+                .forEach((method, before) -> await("more notes in streams, by " + method)
+                        .atMost(Cluster.PATIENCE)
+                        .until(() -> streamed.get(method) > before));
         for (String kind : KINDS) {
             int before = confirmed.get(kind).size();
             await("more notes of the kind " + kind)

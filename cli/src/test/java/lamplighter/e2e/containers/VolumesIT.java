@@ -88,7 +88,7 @@ class VolumesIT {
         clients.close();
         cluster.ok("apps", "deploy", "notes", "volume=off");
         assertThat(edge.request("GET", HOSTNAME, "/wal").body()).isEmpty();
-        cluster.ok("apps", "deploy", "notes", "volume=/data");
+        cluster.ok("apps", "deploy", "notes", "volume=");
     }
 
     @Test
@@ -164,7 +164,7 @@ class VolumesIT {
     }
 
     private String create(String app) {
-        String said = cluster.ok("apps", "create", app, "image=oci:" + layout + ":notes", "volume=/data");
+        String said = cluster.ok("apps", "create", app, "image=oci:" + layout + ":notes");
         cluster.ok("hosts", "add", app + ".example", "--app", app);
         return said;
     }

@@ -106,8 +106,10 @@ final class HeldDefinitions {
             }
             Definition draft = withKnownSecrets(
                     order.app(), asked.definition(), state.versions().current());
-            if (!draft.lacksDigest()
-                    && !(draft.takesFoldersFromImage() && ownership.apps().keepsVolumes())) {
+            boolean mayGetFolders = draft.takesFoldersFromImage()
+                    && !asked.rollsBack()
+                    && ownership.apps().keepsVolumes();
+            if (!draft.lacksDigest() && !mayGetFolders) {
                 carryOut(order, asked.with(draft), done);
                 return;
             }
@@ -160,11 +162,14 @@ final class HeldDefinitions {
         if (!mayGoOn(order)) {
             return;
         } else if (!folders.isEmpty() && ownership.roster().format() != Format.NEWEST) {
-            fail(
-                    order,
-                    "its image keeps data in %s, and a volume needs bucket format 4; run 'lamplighter cluster upgrade', or add volume=off to lose that data whenever the app sleeps or moves"
-                            .formatted(String.join(" and ", folders)),
-                    done);
+            ownership.afterRosterRead(
+                    () -> { // The format may only just have been raised.
+                        if (ownership.roster().format() == Format.NEWEST) {
+                            carryOut(order, attempt, done);
+                        } else {
+                            fail(order, VolumeKeys.needsFormat4(folders), done);
+                        }
+                    });
             return;
         } else if (!folders.isEmpty() && !ownership.apps().keepsVolumes()) {
             fail(order, VolumeKeys.needsContainers(ownership.self().box()), done);

@@ -39,6 +39,12 @@ public final class VolumeKeys {
                 .formatted(box);
     }
 
+    /** Why a deploy of an image with those folders is refused. */
+    public static String needsFormat4(List<String> folders) {
+        return "its image keeps data in %s, and a volume needs bucket format 4; run 'lamplighter cluster upgrade', or add volume=off to lose that data whenever the app sleeps or moves"
+                .formatted(String.join(" and ", folders));
+    }
+
     static void checkFolders(String value) {
         if (value.equals(OFF)) {
             return;

@@ -1,0 +1,166 @@
+package lamplighter.operator.apps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.operator.fleet.FormatRaise;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which folders an app has, and how its volume is recorded. */
+class VolumeKeysTest extends DefinedFleet {
+    VolumeKeysTest() {
+        cluster.keepsVolumes = true;
+    }
+
+    @Test
+    void anAppGetsItsImagesFoldersAndLosesNoneToALaterImage() {
+        cluster.imageFolders = List.of("/data/", "data/uploads", "/proc/x");
+        assertThat(deploy("image=shop").folders()).containsExactly("/data");
+
+        cluster.tagged = "second";
+        cluster.imageFolders = List.of("/var//lib/./shop");
+        assertThat(deploy("image=shop").folders()).containsExactly("/data", "/var/lib/shop");
+    }
+
+    @Test
+    void anExistingAppGetsThemAtItsNextDeployAndKeepsItsBuild() {
+        deploy("image=shop");
+        cluster.tagged = "second";
+        cluster.imageFolders = List.of("/data");
+        assertThat(set("env.A=1").folders()).isEmpty();
+
+        Definition deployed = deploy();
+
+        assertThat(deployed.folders()).containsExactly("/data");
+        assertThat(deployed.digest()).isEqualTo("first");
+    }
+
+    @Test
+    void soDoesANewAppWhoseImageIsNamedByItsDigest() {
+        cluster.imageFolders = List.of("/data");
+
+        var created = world.await(definitions.create("new", keys("image=shop@sha256:" + "a".repeat(64))));
+
+        assertThat(created.versions().current().folders()).containsExactly("/data");
+    }
+
+    @Test
+    void onlyTheKeyTakesAFolderAway() {
+        deploy("image=shop");
+        cluster.imageFolders = List.of("/data");
+        deploy("command=v2", "volume-size=2GiB");
+
+        world.await(definitions.rollback(SHOP, LIMIT));
+        assertThat(onBox(SHOP).command()).isEmpty();
+        assertThat(onBox(SHOP).folders()).containsExactly("/data");
+        assertThat(onBox(SHOP).volumeBytes()).isEqualTo(2L << 30);
+
+        assertThat(deploy("volume=/a,/b/,/a/c").folders()).containsExactly("/a", "/b");
+        assertThat(deploy("volume=off").folders()).isEmpty();
+        assertThat(deploy("volume=").folders()).containsExactly("/data");
+    }
+
+    @Test
+    void aFailedDeployChangesNoFolder() {
+        deploy("volume=/data");
+
+        assertThatThrownBy(() -> deploy("command=broken", "volume=off")).hasMessageContaining("it exited");
+
+        assertThat(onBox(SHOP).folders()).containsExactly("/data");
+    }
+
+    /** The version that was set may have served, on a box that died before it could say so. */
+    @Test
+    void aFallbackHasTheFoldersOfTheVersionThatItStandsInFor() {
+        deploy("command=v1");
+        set("command=v2", "volume=/data");
+
+        assertThat(stored().fallback().command()).contains("v1");
+        assertThat(stored().fallback().folders()).containsExactly("/data");
+    }
+
+    @Test
+    void itsRecordOutlastsDeploysAndMoves() {
+        deploy("volume=/data");
+        var answers = new ArrayList<AppVolume>();
+        AppTenure app = cluster.serving(SHOP);
+        app.makeVolume(answers::add);
+        app.makeVolume(answers::add);
+        world.runUntil(() -> answers.size() == 2);
+        AppVolume made = answers.getFirst();
+        assertThat(answers).containsOnly(stored().volume());
+
+        deploy("volume=off");
+        cluster.serving(SHOP).volumeSaved(made.savedUpTo(7), _ -> {});
+        moveShop();
+
+        assertThat(stored().volume()).isEqualTo(new AppVolume(made.id(), null, 7));
+    }
+
+    @Test
+    void aBoxWithoutContainersRefusesIt() {
+        cluster.keepsVolumes = false;
+
+        assertThatThrownBy(() -> set("volume=/data")).hasMessageContaining("a volume needs containers");
+        assertThatThrownBy(() -> deploy("volume=/data")).hasMessageContaining("a volume needs containers");
+        assertThat(onBox(SHOP).folders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "volume=data",
+                "volume=/",
+                "volume=/a,,/b",
+                "volume=/a/../b",
+                "volume=/dev/shm",
+                "volume=on",
+                "volume-size=11GiB",
+                "volume-size=0",
+                "volume-lazy=a,,b"
+            })
+    void aWrongValueIsRefusedByItsKey(String pair) {
+        assertThatThrownBy(() -> set(pair)).hasMessageContaining("'" + pair.split("=", -1)[0] + "'");
+    }
+
+    @Nested
+    class BeforeFormat4 extends DefinedFleet {
+        BeforeFormat4() {
+            super(TestCluster.ofFormat3(1, 2));
+            cluster.keepsVolumes = true;
+        }
+
+        @Test
+        void aDeployThatWouldGetAVolumeIsRefusedUnlessItSaysOff() {
+            cluster.imageFolders = List.of("/data");
+            assertThatThrownBy(() -> set("volume=/data")).hasMessageContaining("cluster upgrade");
+            assertThatThrownBy(() -> deploy("image=shop"))
+                    .hasMessageContainingAll("/data", "cluster upgrade", "volume=off");
+            assertThat(deploy("image=shop", "volume=off").folders()).isEmpty();
+
+            world.await(FormatRaise.run(cluster.context));
+
+            assertThat(deploy("volume=").folders()).containsExactly("/data");
+        }
+
+        @Test
+        void aRollbackIsNot() {
+            deploy("image=shop");
+            deploy("command=v2");
+            cluster.imageFolders = List.of("/data");
+
+            world.await(definitions.rollback(SHOP, LIMIT));
+
+            assertThat(onBox(SHOP).command()).isEmpty();
+        }
+    }
+}
