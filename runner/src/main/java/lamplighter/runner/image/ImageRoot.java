@@ -12,7 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /** An image's files, while nothing else changes them. Its links are followed as its container will, and so never lead out. */
-public record ImageRoot(Path root) {
+record ImageRoot(Path root) {
     /** As in Linux. */
     private static final int MOST_LINKS = 40;
 
@@ -58,7 +58,7 @@ public record ImageRoot(Path root) {
     }
 
     /** A path beneath the root with no link in it. It need not exist. */
-    public Path resolve(String name) throws IOException {
+    private Path resolve(String name) throws IOException {
         var parts = new ArrayDeque<Path>();
         try {
             Path.of(name).forEach(parts::add);

@@ -32,9 +32,13 @@ public record Layers(Path folder, List<Path> topFirst) {
     private static final int NO_SETUID_DEVICES_OR_PROGRAMS = 2 | 4 | 8;
     private static final int MNT_DETACH = 2;
 
+    /** Unless it is volatile, unmounting it syncs the whole disk. The others keep the new layer free of references to those below. */
+    private static final String FOR_A_CHANGE =
+            ",upperdir=upper,workdir=work,volatile,index=off,metacopy=off,redirect_dir=off";
+
     /** Runs on a thread in a mount namespace of its own. Only that thread, and the programs that it starts, see the root. */
     @FunctionalInterface
-    public interface Use<T> {
+    interface Use<T> {
         T of(Path root) throws IOException;
     }
 
@@ -55,15 +59,10 @@ public record Layers(Path folder, List<Path> topFirst) {
             Files.createSymbolicLink(links.resolve(Integer.toString(i)), folder.resolve(topFirst.get(i)));
             names.add(Integer.toString(i));
         }
-        // Alone, one layer cannot be mounted for reading, nor none for writing.
+        // overlayfs needs a lower folder, even where there is no layer.
         names.add(Files.createDirectory(links.resolve("empty")).getFileName().toString());
         CHDIR.call(links);
         MOUNT.call("overlay", target, "overlay", flags, names.toString());
-    }
-
-    /** Shows the files read-only, with the image's own ids as their owners. {@link ImageRoot} follows their links safely. */
-    public <T> T read(Use<T> use) throws IOException {
-        return mounted(() -> "", use);
     }
 
     /**
@@ -73,30 +72,15 @@ public record Layers(Path folder, List<Path> topFirst) {
      * @param work an empty folder on the same disk
      */
     <T> T change(Path upper, Path work, Use<T> use) throws IOException {
-        return mounted(
-                () -> {
-                    Files.createSymbolicLink(SCRATCH.resolve("upper"), upper);
-                    Files.createSymbolicLink(SCRATCH.resolve("work"), work);
-                    // Unless it is volatile, unmounting it syncs the whole disk. The others keep the layer free of
-                    // references to those below.
-                    return ",upperdir=upper,workdir=work,volatile,index=off,metacopy=off,redirect_dir=off";
-                },
-                use);
-    }
-
-    @FunctionalInterface
-    private interface Options {
-        String make() throws IOException;
-    }
-
-    private <T> T mounted(Options options, Use<T> use) throws IOException {
         var task = new FutureTask<>(() -> {
             UNSHARE.call(CLONE_FS | CLONE_NEWNS);
             MOUNT.call("", "/", "", MS_REC_SLAVE, "");
             MOUNT.call("layers", SCRATCH, "tmpfs", NO_SETUID_DEVICES_OR_PROGRAMS, "mode=700");
             try {
                 Path root = Files.createDirectory(SCRATCH.resolve("root"));
-                mount(root, SCRATCH, NO_SETUID_DEVICES_OR_PROGRAMS, options.make());
+                Files.createSymbolicLink(SCRATCH.resolve("upper"), upper);
+                Files.createSymbolicLink(SCRATCH.resolve("work"), work);
+                mount(root, SCRATCH, NO_SETUID_DEVICES_OR_PROGRAMS, FOR_A_CHANGE);
                 return use.of(root);
             } finally {
                 // The namespace may last, since the JDK's threads that wait for programs may have begun in it.

@@ -32,6 +32,7 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
     /** The reply's head is on the standard output. */
     private static final String USUAL = """
             silent
+            no-buffer
             globoff
             location
             max-redirs = 10

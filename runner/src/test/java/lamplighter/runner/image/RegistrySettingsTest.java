@@ -1,0 +1,163 @@
+package lamplighter.runner.image;
+
+import static lamplighter.protocol.agent.slots.Urgency.WANTED;
+import static lamplighter.runner.image.Workshop.ALL;
+import static lamplighter.runner.image.Workshop.obtain;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logins, mirrors and the policy on signatures, from the files that skopeo reads. */
+class RegistrySettingsTest {
+    /** user:secret */
+    private static final String BASIC = "dXNlcjpzZWNyZXQ=";
+
+    private Workshop shop;
+    private Fetcher fetcher;
+    private FakeRegistry registry;
+    private FakeRegistry other;
+
+    @BeforeEach
+    void open(@TempDir Path dir) throws IOException {
+        shop = new Workshop(dir);
+        fetcher = shop.open();
+        shop.build("app", "empty", "touch app" + ALL);
+        registry = new FakeRegistry(shop.layout);
+        other = new FakeRegistry(shop.layout);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        if (other != null) {
+            registry.close();
+            other.close();
+        }
+    }
+
+    @Test
+    void aPasswordGoesToItsRegistryAndNotToWhereThatRedirects() throws IOException {
+        registry.handler = request -> {
+            if (!request.header("authorization").equals("Basic " + BASIC)) {
+                request.reply(401, "{\"errors\":[{\"code\":\"UNAUTHORIZED\"}]}", "WWW-Authenticate: Basic realm=x");
+            } else {
+                request.reply(307, "", "Location: http://" + other.host() + request.path());
+            }
+        };
+        assertThatThrownBy(() -> obtain(fetcher, registry.ref("team/shop", "app"), WANTED))
+                .hasMessageContaining("401: unauthorized");
+
+        logins("\"%1$s\": {\"auth\": \"d3Jvbmc=\"}, \"%1$s/team\": {\"auth\": \"%2$s\"}"
+                .formatted(registry.host(), BASIC));
+        obtain(fetcher, registry.ref("team/shop", "app"), WANTED);
+
+        assertThat(other.requests)
+                .hasSize(3)
+                .allMatch(request -> request.header("authorization").isEmpty());
+    }
+
+    @Test
+    void aTokenIsAskedForOnceAndAgainWhenItHasExpired() throws IOException {
+        logins("\"https://%s/v1/\": {\"auth\": \"%s\"}".formatted(registry.host(), BASIC));
+        other.handler = request -> request.reply(200, "{\"token\":\"t" + other.requests.size() + "\"}");
+        demandToken("t1");
+        fetcher.lookUp(registry.ref("shop", "app"));
+        assertThat(other.requests).singleElement().satisfies(request -> {
+            assertThat(request.path()).isEqualTo("/token?scope=repository%3Ashop%3Apull&service=a%2Cb");
+            assertThat(request.header("authorization")).isEqualTo("Basic " + BASIC);
+        });
+
+        demandToken("t2");
+        obtain(fetcher, registry.ref("shop", "app"), WANTED);
+
+        assertThat(other.requests).hasSize(2);
+    }
+
+    @Test
+    void aRefreshTokenIsExchanged() throws IOException {
+        logins("\"%s\": {\"identitytoken\": \"a&b\"}".formatted(registry.host()));
+        other.handler = request -> request.reply(200, "{\"access_token\":\"t\"}");
+        demandToken("t");
+
+        obtain(fetcher, registry.ref("shop", "app"), WANTED);
+
+        assertThat(other.requests.getFirst().body()).contains("grant_type=refresh_token", "refresh_token=a%26b");
+    }
+
+    @Test
+    void aTokenCannotAddAnOptionToCurl() {
+        other.handler = request -> request.reply(200, "{\"token\":\"t\\\"\\noutput = planted\"}");
+        demandToken("t");
+
+        assertThatThrownBy(() -> fetcher.lookUp(registry.ref("shop", "app"))).hasMessageContaining("control character");
+    }
+
+    @Test
+    void aMirrorComesFirstAndItsRegistryHasWhatItLacks() throws IOException {
+        Files.writeString(
+                Files.createDirectory(shop.settings.resolve("registries.conf.d"))
+                        .resolve("mirror.conf"),
+                """
+                [[registry]]
+                prefix = "docker.io/library"
+                location = "%s/origin"
+                [[registry.mirror]]
+                location = "%s/cache"
+                [[registry]]
+                location = "%1$s/banned"
+                blocked = true
+                """.formatted(registry.host(), other.host()));
+        other.handler = request -> {
+            if (request.path().contains("/manifests/")) {
+                request.serve();
+            } else {
+                request.reply(404, "");
+            }
+        };
+
+        obtain(fetcher, ImageRef.parse("shop:app"), WANTED);
+
+        assertThat(other.requestsFor("/v2/cache/shop/manifests/app")).hasSize(1);
+        assertThat(registry.requests)
+                .hasSize(2)
+                .allMatch(request -> request.path().startsWith("/v2/origin/shop/blobs/"));
+        assertThatThrownBy(() -> fetcher.lookUp(registry.ref("banned/shop", "app")))
+                .hasMessageContaining("blocks");
+    }
+
+    @Test
+    void thePolicyOnSignaturesIsKept() throws IOException {
+        Files.writeString(shop.settings.resolve("policy.json"), """
+                {"default": [{"type": "reject"}], "transports": {"docker": {
+                  "%1$s/open": [{"type": "insecureAcceptAnything"}],
+                  "%1$s/open/signed": [{"type": "signedBy", "keyType": "GPGKeys", "keyPath": "/dev/null"}]}}}
+                """.formatted(registry.host()));
+
+        assertThatThrownBy(() -> obtain(fetcher, registry.ref("elsewhere", "app"), WANTED))
+                .hasMessageContaining("rejected by policy");
+        assertThatThrownBy(() -> obtain(fetcher, registry.ref("open/signed/shop", "app"), WANTED))
+                .hasMessageContaining("signature was required");
+        obtain(fetcher, registry.ref("open/shop", "app"), WANTED);
+    }
+
+    private void demandToken(String token) {
+        registry.handler = request -> {
+            if (request.header("authorization").equals("Bearer " + token)) {
+                request.serve();
+            } else {
+                String realm = "realm=\"http://" + other.host() + "/token\"";
+                request.reply(401, "", "WWW-Authenticate: Bearer " + realm + ",service=\"a,b\"");
+            }
+        };
+    }
+
+    private void logins(String entries) throws IOException {
+        Files.writeString(shop.dir.resolve("auth.json"), "{\"auths\": {" + entries + "}}");
+    }
+}
