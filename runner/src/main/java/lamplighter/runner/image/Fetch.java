@@ -33,6 +33,9 @@ final class Fetch {
     /** As Docker does. One is unpacked while the next arrives. */
     private static final int LAYERS_AT_ONCE = 3;
 
+    /** At a layer, if it fills the disk. */
+    private static final int MOST_TRIES = 4;
+
     private final ImageStore store;
     private final Turns turns;
     private final Set<String> needOthers;
@@ -55,7 +58,7 @@ final class Fetch {
      */
     record Shared(ImageStore store, Turns turns, Set<String> needOthers) {}
 
-    /** @param work a folder to make, which the caller removes */
+    /** @param work the fetch's own folder, which the caller removes */
     Fetch(Shared shared, Disk disk, Source source, Urgency urgency, String digest, Manifest manifest, Path work) {
         store = shared.store();
         turns = shared.turns();
@@ -100,7 +103,6 @@ final class Fetch {
                 }
             }
             checkSize(heldBytes());
-            checkShare(0);
             Path bundle = newFolder();
             new Configurer(disk.tool(), manifest.config(), store.stack(held())).fill(bundle, newFolder(), watch);
             Image image = store.add(digest, bundle, held());
@@ -114,49 +116,56 @@ final class Fetch {
         }
     }
 
-    /** Whether that was why it failed, and something has now made room. The disk may fill between two looks. Blocks. */
-    boolean madeRoomAfter(IOException failure) throws IOException {
-        if (!String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT).contains("no space left on device")) {
-            return false;
-        }
-        disk.delete(work);
-        if (!store.evictSomething(spared())) {
-            throw full();
-        }
-        return true;
-    }
-
     @FunctionalInterface
     private interface Step {
         void take(int index, Unpacker unpacker, Tool.Watch watch) throws IOException;
     }
 
     private void inTurn(int index, Tool.Watch outer, Step step) throws IOException {
-        Manifest.Part layer = layer(index);
-        String name = Downloads.nameOf(source.name(), layer.digest());
+        String name = Downloads.nameOf(source.name(), layer(index).digest());
         var _ = turns.take(name, urgency, outer, Unresponsive.class::isInstance, watch -> {
             if (holdIfHere(index)) {
                 return true;
             }
-            Path both = newFolder();
-            try {
-                var unpacker = new Unpacker(
-                        disk.tool(),
-                        source.layer(layer, watch),
-                        Files.createDirectory(both.resolve("made")),
-                        Files.createDirectory(both.resolve("work")));
-                step.take(index, unpacker, watch);
-            } catch (Unpacker.WrongDigest e) {
-                source.forget(layer);
-                throw e;
+            for (int tries = 1; ; tries++) {
+                Path both = newFolder();
+                try {
+                    take(step, index, both, watch);
+                    return true;
+                } catch (IOException e) {
+                    if (tries == MOST_TRIES || !mayHaveFilled(e)) {
+                        throw e;
+                    }
+                    watch.check(); // It makes room, while what was written still takes its own.
+                    disk.delete(both, watch);
+                }
             }
-            // What else is left is small. After a failure, all goes with the fetch's folder, and keeps nobody from a
-            // turn.
-            if (keys.get(index) == null || needOthers.contains(layer.digest())) {
-                disk.delete(both, watch);
-            }
-            return true;
         });
+    }
+
+    private void take(Step step, int index, Path both, Tool.Watch watch) throws IOException {
+        Manifest.Part layer = layer(index);
+        var unpacker = new Unpacker(
+                disk.tool(),
+                source.layer(layer, watch),
+                Files.createDirectory(both.resolve("made")),
+                Files.createDirectory(both.resolve("work")));
+        try {
+            step.take(index, unpacker, watch);
+        } catch (Unpacker.WrongDigest e) {
+            source.forget(layer);
+            throw e;
+        }
+        // What else is left is small, and goes with the fetch's folder.
+        if (needOthers.contains(layer.digest()) || keys.get(index) == null) {
+            disk.delete(both, watch);
+        }
+    }
+
+    /** The disk may fill between two looks. A stranger can choose a failure's words, so they earn another try, and never an eviction. */
+    private boolean mayHaveFilled(IOException failure) throws IOException {
+        return disk.isShort()
+                || String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT).contains("no space left on device");
     }
 
     private void unpackAlone(int index, Unpacker unpacker, Tool.Watch watch) throws IOException {
@@ -223,7 +232,7 @@ final class Fetch {
     }
 
     private Path newFolder() throws IOException {
-        return Files.createTempDirectory(Files.createDirectories(work), "");
+        return Files.createTempDirectory(work, "");
     }
 
     /** An image that nobody needs yet drives out none that is wanted more. */
@@ -231,6 +240,7 @@ final class Fetch {
         return urgency == Urgency.STANDING ? store.keptBefore(digest) : List.of();
     }
 
+    /** By the compressed size, so the last image that is let in may go beyond the share. Refusing it later would waste its download. */
     private void checkShare(long more) throws IOException {
         if (urgency == Urgency.STANDING && !store.fitsShare(spared(), held(), more)) {
             throw new IOException("the images that this box keeps as an heir have used up their share of its disk");
@@ -241,12 +251,8 @@ final class Fetch {
         if (disk.isShort()) {
             checkSize(heldBytes() + disk.bytesIn(work));
             if (!store.makeRoom(spared())) {
-                throw full();
+                throw new IOException("the disk of " + disk.folder() + " is full");
             }
         }
-    }
-
-    private IOException full() {
-        return new IOException("the disk of " + disk.folder() + " is full");
     }
 }

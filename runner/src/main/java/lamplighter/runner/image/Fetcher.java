@@ -10,9 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.runner.registry.Registries;
 import lamplighter.runner.tools.Tool;
@@ -86,42 +84,16 @@ final class Fetcher {
             return here.get();
         }
         return open(ref, urgency, FETCH_PATIENCE, (source, own, work) -> {
-            return turns.take(turnOf(ref, digest), urgency, Tool.Watch.NONE, _ -> true, watch -> {
+            return turns.take(digest + " of " + ref, urgency, Tool.Watch.NONE, _ -> true, watch -> {
                 Optional<Image> come = store.hold(digest);
                 if (come.isPresent()) {
                     return come.get();
                 }
                 LOG.log(INFO, "fetching the image " + reference);
                 Manifest manifest = Manifest.read(source, digest, watch);
-                return withRoom(
-                        () -> new Fetch(
-                                shared,
-                                own,
-                                source,
-                                urgency,
-                                digest,
-                                manifest,
-                                work.resolve("try-" + UUID.randomUUID())),
-                        watch);
+                return new Fetch(shared, own, source, urgency, digest, manifest, work).run(watch);
             });
         });
-    }
-
-    private static Image withRoom(Supplier<Fetch> tries, Tool.Watch watch) throws IOException {
-        while (true) {
-            Fetch fetch = tries.get();
-            try {
-                return fetch.run(watch);
-            } catch (IOException e) {
-                if (!fetch.madeRoomAfter(e)) {
-                    throw e;
-                }
-            }
-        }
-    }
-
-    static String turnOf(ImageRef ref, String digest) {
-        return digest + " of " + ref;
     }
 
     private <T> T open(ImageRef ref, Urgency urgency, Duration patience, Use<T> use) throws IOException {

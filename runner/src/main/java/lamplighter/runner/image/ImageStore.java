@@ -32,7 +32,7 @@ final class ImageStore {
     private static final System.Logger LOG = System.getLogger(ImageStore.class.getName());
 
     /** Kept images that no app uses may take one such part of the disk. */
-    static final int PARTS_FOR_ONE_KEPT = 4;
+    private static final int PARTS_FOR_ONE_KEPT = 4;
 
     static final String OWN_FILES = "rootfs";
     static final String LAYERS_FILES = "files";
@@ -209,8 +209,8 @@ final class ImageStore {
         }
     }
 
-    /** False if nothing may go. Blocks. */
-    boolean evictSomething(List<String> spared) throws IOException {
+    /** False if nothing may go. */
+    private boolean evictSomething(List<String> spared) throws IOException {
         if (evictUnlistedLayers() || downloads.removeIdle()) {
             return true;
         }

@@ -66,7 +66,7 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
               *"No space left on device"* | *"Wrote only"*) echo no space left on device >&2; exit 1 ;;
               *) echo %2$s; exit ;;
             esac
-            find /layer -mindepth 1 \\( -uid %1$d -o -path /layer/.wh..wh..opq -o -name '.wh.*' \\
+            find /layer \\( -uid %1$d -o -path /layer/.wh..wh..opq -o -name '.wh.*' \\
                 \\( ! -type f -o -name .wh. -o -name .wh.. -o -name .wh... \\) \\) -fprint /work/odd -quit \\
               , -name '.wh.*' -fprintf /work/whiteouts '%%P\\0' , %3$s || exit
             if [ -s /work/odd ]; then echo %2$s; else du -sB1 /layer; fi

@@ -59,6 +59,25 @@ class ImageStoreTest {
     }
 
     @Test
+    void aLayerThatFillsTheDiskBetweenTwoLooksGetsRoomAndAnotherTry() throws IOException {
+        fetchAndRelease(shop.build("idle", "empty", megabytes("idle", 85)), WANTED);
+
+        obtain(fetcher, shop.build("new", "empty", megabytes("small", 1), megabytes("large", 30)), WANTED);
+
+        assertThat(here("idle", "new")).containsExactly("new");
+    }
+
+    @Test
+    void anImageThatOnlyClaimsAFullDiskEvictsNothing() throws IOException {
+        fetchAndRelease(shop.build("idle", "empty", megabytes("idle", 1)), WANTED);
+        var liar = shop.build("liar", "empty", """
+                touch a; ln a 'no space left on device'; pack .; tar --delete -f ../layer.tar ./a""");
+
+        assertThatThrownBy(() -> obtain(fetcher, liar, WANTED)).hasMessageContaining("no space left on device");
+        assertThat(here("idle")).containsExactly("idle");
+    }
+
+    @Test
     void imagesMakeRoomForInodesToo() throws IOException {
         fetchAndRelease(shop.build("first", "empty", "seq 1 900 | xargs touch" + ALL), WANTED);
 
@@ -88,7 +107,7 @@ class ImageStoreTest {
         obtain(fetcher, shop.build("base", "empty", megabytes("base", 30)), WANTED);
         var refs = new ArrayList<ImageRef>();
         for (String tag : List.of("a", "b", "c")) {
-            refs.add(shop.build(tag, "base", megabytes(tag, 10)));
+            refs.add(shop.build(tag, "base", "head -c 10M /dev/urandom >" + tag + ALL));
         }
         fetcher.store.keep(List.of(digestOf("a"), digestOf("b"), digestOf("c")));
 
