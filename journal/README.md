@@ -75,6 +75,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Stopping as Docker does, and then some](stopping-as-docker-does.md)
 - [Keeping apps apart and below the guard](isolation.md)
 - [Containers without a script](containers.md)
+- [Sharing layers: folders or EROFS, and which fetcher](shared-layers.md)
 - [The kernel routes containers' traffic](routing-containers.md)
 - [Ordinary images run unchanged](ordinary-images.md)
 - [Measuring the machine, and keeping the box's own share of it](measuring-the-machine.md)

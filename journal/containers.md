@@ -109,7 +109,7 @@ In memory it has a bound, counts against its owner, and vanishes. The price is t
 a container's ids, they are taken for each run, and the image is mounted with its owners mapped.
 
 Images are unpacked whole, so two that share a base layer take its space twice. Sharing layers would need the layout of
-containers/storage, which only podman and buildah read.
+containers/storage, which only podman and buildah read. That was a wrong guess: [0.7.0 shares them](shared-layers.md).
 
 ## What went wrong
 
