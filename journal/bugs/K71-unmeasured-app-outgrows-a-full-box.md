@@ -16,12 +16,13 @@ An app that grows after it is ready ranks with the others, and a driver's daemon
 **Not built.** A limit on the start's cgroup, at what is free, would spare even that process, but would kill starts for which room is made today. To save the start too, it must wait at that limit while others give way:
 `memory.high` under cgroup v2, and `oom_kill_disable` under v1. That is the fix left to try.
 
-**Fix for the start, in 0.7.0.** A container always has a limit, the box's `--app-memory` if its app declares none. Before a start of unknown size, idle apps sleep until that much is free, beside the limits of
-other such starts. `UnmeasuredAppTest` is the former expected failure, and `UnknownSizeTest` has the bounds:
+**Fix for the start, in 0.7.0.** A container always has a limit, the box's `--app-memory` if its app declares none. Before a start of unknown size, idle apps sleep until that much is free.
+ `UnmeasuredAppTest` is the former expected failure, and `UnknownSizeTest` has the bounds:
 
 | option | verdict |
 |---|---|
 | Reserve the limit like a declared size | Not built. At the default of 512 MiB, ten times the usual size, it would put apps in use to sleep, refuse apps that fit, and keep orphans of a known size waiting. |
+| Make room for the limits of all such starts together | Built first. Two small strangers emptied a box of 1 GiB, and `BystandersUndisturbed` caught that in 2 seeds of 250. |
 | **Only idle apps give way to it, and the start waits for them for a second at most** | Built. An app that ignores its stop signal would otherwise cost the visitor 10 s. |
 
 **What is open** is a start that outgrows a box whose other apps are in use or slow to stop, and a plain process, which has no limit.

@@ -48,6 +48,7 @@ final class Footprint {
     private LocalTick visitedAt = LocalTick.LONG_AGO;
     private LocalTick readyAt = LocalTick.LONG_AGO;
     private @Nullable Double cores;
+    private double wantedCores;
 
     Footprint(RelayCost relay) {
         this.relay = relay;
@@ -105,6 +106,7 @@ final class Footprint {
         last = usage;
         sampledAt = now;
         readyAt = now;
+        wantedCores = 0;
     }
 
     void sample(AppRun run, LocalTick now) {
@@ -116,8 +118,10 @@ final class Footprint {
         // An inherited run has used CPU for longer than this has watched.
         if (usage.cpu().isPositive() && (last.cpu().isPositive() || !readyAt.equals(LocalTick.LONG_AGO))) {
             double lately = Math.max(0, Spans.seconds(usage.cpu().minus(last.cpu()))) / Spans.seconds(gap);
+            double waited = Spans.seconds(usage.waitedForCore().minus(last.waitedForCore())) / Spans.seconds(gap);
             double weight = Math.min(1, Spans.seconds(gap) / Spans.seconds(Spans.min(CPU_SPAN, now.since(readyAt))));
             cores = cores == null ? lately : cores + weight * (lately - cores);
+            wantedCores += weight * (lately + waited - wantedCores);
         }
         if (now.isBefore(readyAt.plus(WARM_UP))) {
             peakInStart = Math.max(peakInStart, usage.memoryBytes());
@@ -146,6 +150,16 @@ final class Footprint {
     void restore(SavedApp.Size saved) {
         peakInStart = saved.neededBytes();
         startCpu = Duration.ofMillis(saved.startCpuMillis());
+    }
+
+    /** By its run alone, on average. */
+    double usedCores() {
+        return cores == null ? 0 : cores;
+    }
+
+    /** How many its run would have kept busy, had it never waited for one. */
+    double wantedCores() {
+        return wantedCores;
     }
 
     Duration startCpu() {

@@ -1,6 +1,8 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -104,12 +106,6 @@ final class Room {
                 return false;
             }
             long lacking = limit - free;
-            for (Map.Entry<App, Long> start : reservations.entrySet()) {
-                Demand other = start.getKey().demand;
-                lacking += other.neededBytes() > 0
-                        ? 0
-                        : Math.max(0, limit - Math.max(start.getValue(), other.heldBytes()));
-            }
             long freed = lacking > coming ? displacement.free(awake, lacking - coming, 0) : 0;
             coming += freed;
             limitAwaitedUntil = freed > 0 ? traffic.now().plus(LIMIT_AWAITED_FOR) : limitAwaitedUntil;
@@ -202,6 +198,10 @@ final class Room {
         return early.keySet().stream()
                 .mapToLong(run -> sizeOf(run) - run.heldBytes())
                 .sum();
+    }
+
+    Collection<App> awake() {
+        return Collections.unmodifiableSet(awake);
     }
 
     void ready(App app) {

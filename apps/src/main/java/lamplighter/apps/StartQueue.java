@@ -61,6 +61,11 @@ public final class StartQueue {
         room = new Room(machine, traffic);
     }
 
+    /** For the CPU, of an orphan that starts now. Each app that serves has 1. */
+    public double orphansWeight() {
+        return OrphansShare.weightBeside(room.awake());
+    }
+
     Machine machine() {
         return machine;
     }

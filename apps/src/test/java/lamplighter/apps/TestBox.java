@@ -71,6 +71,7 @@ final class TestBox implements Machine, Tenure, Gate {
     long mostUsed;
 
     private final Scheduler clock = world.machine("box");
+    final StartQueue starts = new StartQueue(this, clock);
     private final Map<String, TestApp> byName = new HashMap<>();
     private double idle = 1;
     private Duration agentCpu = Duration.ZERO;
@@ -80,7 +81,7 @@ final class TestBox implements Machine, Tenure, Gate {
         AppEvents events = new AppEvents() {};
         var host = new AppHost(
                 new Starter(),
-                new StartQueue(this, clock),
+                starts,
                 new Preparer(fetching(""), new Images(), Duration.ZERO, clock, events),
                 AppTimeouts.DEFAULT.start(),
                 AppHost.DEFAULT_HANG_TIMEOUT,
@@ -201,7 +202,8 @@ final class TestBox implements Machine, Tenure, Gate {
     }
 
     private void step() {
-        List<Run> computing = alive().filter(run -> run.cpu < run.app.startCpu).toList();
+        List<Run> computing = alive().filter(run -> run.cpu < run.app.startCpu + run.app.backgroundCpu)
+                .toList();
         for (Run run : computing) {
             run.cpu += Spans.seconds(STEP) / computing.size();
             run.waited += Spans.seconds(STEP) * (1 - 1.0 / computing.size());
@@ -317,6 +319,7 @@ final class TestBox implements Machine, Tenure, Gate {
         final List<byte[]> commits = new ArrayList<>();
         Consumer<Consumer<State>> reads = reply -> reply.accept(new State.Known(null, definition, fallback, volume));
         double startCpu;
+        double backgroundCpu;
         double startSleep;
         Duration stopTime = ofMillis(50);
         long size = 10;

@@ -88,6 +88,7 @@ final class WakeOptions {
                         runner.prepare() == null ? null : launcher::prepare, launcher, prepareLead, traffic, events)
                 : null;
         var starts = new StartQueue(launcher.machine(), maxStarts, traffic);
+        launcher.weighOrphansBy(starts::orphansWeight);
         return new AppHost(
                 HttpRun.startedBy(launcher, traffic, uploads),
                 starts,

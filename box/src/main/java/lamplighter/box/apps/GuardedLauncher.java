@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import lamplighter.apps.AppGuard;
@@ -83,6 +84,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     private final Map<AppId, Launched> inherited = new HashMap<>();
 
     private GuardLink.@Nullable Saved inheritedGuard;
+    private DoubleSupplier orphansWeight = () -> 1;
     private LocalTick complainedAt = LocalTick.LONG_AGO;
 
     /** @param webSockets see {@link HeldSockets} */
@@ -165,6 +167,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     @Override
     public @Nullable Keeper keeper() {
         return canShutOff() ? new GuardedKeeper(guard.volumes()) : null;
+    }
+
+    /** See {@link Run#orphansWeight}. */
+    public void weighOrphansBy(DoubleSupplier weight) {
+        orphansWeight = weight;
     }
 
     public Machine machine() {
@@ -420,7 +427,8 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         environment.put("LAMPLIGHTER_APP", app.name());
         environment.put("LAMPLIGHTER_APP_ID", appId);
         environment.putAll(variables);
-        return new Run(guard.nextRun(), appId, app.name(), port, environment, spec);
+        return new Run(guard.nextRun(), appId, app.name(), port, environment, spec)
+                .withOrphansWeight(orphansWeight.getAsDouble());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package lamplighter.runner.cgroups;
 
+import java.util.Locale;
 import lamplighter.protocol.agent.slots.Urgency;
 
 /**
@@ -10,6 +11,9 @@ final class CpuShares {
     /** What nice -10 gives a thread or a session. */
     private static final int RAISED_AGENT = 930;
 
+    /** That the kernel takes. */
+    private static final int MOST_WEIGHT = 10_000;
+
     private final Cgroup box;
     private final int weightBesideAgent;
     private int reserves;
@@ -18,22 +22,28 @@ final class CpuShares {
     CpuShares(Cgroup box, int appNice) {
         this.box = box;
         int ofAgent = box.sibling(OwnCgroup.LEAF).cpuWeight().orElse(appNice == 0 ? RAISED_AGENT : Cgroup.USUAL_WEIGHT);
-        // The agent keeps two thirds, so that no beat waits for more than a turn on the core.
-        weightBesideAgent = Math.max(Cgroup.USUAL_WEIGHT, ofAgent / 2);
+        // The agent keeps four fifths, as a neighbour that serves requests does.
+        weightBesideAgent = Math.max(Cgroup.USUAL_WEIGHT, ofAgent / 4);
     }
 
     /** Of a start, beside each app that serves. Of the tools that fetch, beside all the apps together. */
-    static int weightOf(Urgency urgency) {
+    static int weightOf(Urgency urgency, double orphansWeight) {
         return switch (urgency) {
-            case ORPHAN -> 4 * Cgroup.USUAL_WEIGHT;
+            case ORPHAN -> Math.clamp(Math.round(orphansWeight * Cgroup.USUAL_WEIGHT), 1, MOST_WEIGHT);
             // Any lower, and one busy app would keep them from finishing.
             case WANTED, PLANNED -> Cgroup.USUAL_WEIGHT / 5;
             case STANDING -> 1;
         };
     }
 
+    Cgroup toolsFor(Urgency urgency) {
+        return box.child("tools-" + urgency.name().toLowerCase(Locale.ROOT));
+    }
+
     /** Raises all the apps and tools together against the agent. Returns what ends that, which is to be run once. */
-    synchronized Runnable reserve() {
+    synchronized Runnable reserve(double orphansWeight) {
+        // To the tools, all the apps are one.
+        toolsFor(Urgency.ORPHAN).setCpuWeight(weightOf(Urgency.ORPHAN, Math.min(1, orphansWeight)));
         if (reserves++ == 0) {
             box.setCpuWeight(weightBesideAgent);
         }

@@ -32,7 +32,7 @@ final class RunCgroup implements Enclosure {
         this.cgroup = cgroup;
         this.removal = removal;
         groups = new ProcessGroups(nice);
-        rank(Urgency.WANTED);
+        rank(Urgency.WANTED, 1);
         entrances.add(Files.createDirectory(Path.of(cgroup.unified(), MAIN)) + "/cgroup.procs");
         // The shell has one thread, and the kernel moves a thread more cheaply than a process.
         cgroup.legacy().values().forEach(folder -> entrances.add(folder + "/tasks"));
@@ -83,8 +83,8 @@ final class RunCgroup implements Enclosure {
     }
 
     @Override
-    public void rank(Urgency urgency) {
-        cgroup.setCpuWeight(CpuShares.weightOf(urgency));
+    public void rank(Urgency urgency, double orphansWeight) {
+        cgroup.setCpuWeight(CpuShares.weightOf(urgency, orphansWeight));
     }
 
     @Override

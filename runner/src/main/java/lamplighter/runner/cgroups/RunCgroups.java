@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -81,9 +80,9 @@ public final class RunCgroups implements Enclosures {
     /** It makes the cgroup at the first call. */
     @Override
     public List<String> inBackground(Urgency urgency) {
-        Cgroup tools = box.child("tools-" + urgency.name().toLowerCase(Locale.ROOT));
+        Cgroup tools = shares.toolsFor(urgency);
         // A tool would inherit the guard's rank, for the CPU and when memory is short.
-        return entering(tools, CpuShares.weightOf(urgency), "echo 1000 >/proc/self/oom_score_adj");
+        return entering(tools, CpuShares.weightOf(urgency, 1), "echo 1000 >/proc/self/oom_score_adj");
     }
 
     @Override
@@ -109,8 +108,8 @@ public final class RunCgroups implements Enclosures {
     }
 
     @Override
-    public Runnable reserveCpu() {
-        return shares.reserve();
+    public Runnable reserveCpu(double orphansWeight) {
+        return shares.reserve(orphansWeight);
     }
 
     @Override

@@ -98,7 +98,7 @@ final class GuardedRun implements LiveRun {
         this.enclosures = enclosures;
         this.thread = thread;
         this.agent = agent;
-        endReserve = run.urgency() == Urgency.ORPHAN ? enclosures.reserveCpu() : () -> {};
+        endReserve = run.urgency() == Urgency.ORPHAN ? enclosures.reserveCpu(run.orphansWeight()) : () -> {};
     }
 
     @Override
@@ -113,7 +113,7 @@ final class GuardedRun implements LiveRun {
                 throw new IOException("the run has ended");
             }
             enclosure = enclosures.open(run.appId());
-            enclosure.rank(run.urgency());
+            enclosure.rank(run.urgency(), run.orphansWeight());
         }
         return enclosure;
     }
@@ -134,7 +134,7 @@ final class GuardedRun implements LiveRun {
             throw new IllegalStateException("the run of app " + run.app() + " can take no enclosure");
         }
         enclosure = spare;
-        spare.rank(run.urgency());
+        spare.rank(run.urgency(), run.orphansWeight());
     }
 
     @Override

@@ -38,7 +38,7 @@ final class RunMeter {
         return usage;
     }
 
-    /** @param isStarting whether its wait for a core matters, which is the costliest to read */
+    /** @param isStarting whether its wait for a core is worth reading thread by thread, where its cgroup does not tell */
     void read(boolean isStarting) {
         long cpu = unified()
                 .flatMapToLong(accounts -> accounts.cpuNanos().stream())
@@ -46,7 +46,7 @@ final class RunMeter {
                 .orElseGet(() ->
                         processes().stream().mapToLong(ProcessStat::cpuNanos).sum());
         usage = new RunUsage(
-                atLeast(usage.cpu(), cpu), atLeast(usage.waitedForCore(), isStarting ? waitedNanos() : 0), memory());
+                atLeast(usage.cpu(), cpu), atLeast(usage.waitedForCore(), waitedNanos(isStarting)), memory());
     }
 
     private static Duration atLeast(Duration before, long nanos) {
@@ -57,11 +57,11 @@ final class RunMeter {
         return Stream.ofNullable(cgroup).map(own -> new Accounts(Path.of(own.unified())));
     }
 
-    private long waitedNanos() {
+    private long waitedNanos(boolean isStarting) {
         long stalled = unified()
                 .flatMapToLong(accounts -> accounts.stalledNanos().stream())
                 .findFirst()
-                .orElseGet(this::longestWaitOfAThread);
+                .orElseGet(() -> isStarting ? longestWaitOfAThread() : 0);
         return stalled - (cgroup == null ? 0 : cgroup.accounts("cpu").throttledNanos());
     }
 

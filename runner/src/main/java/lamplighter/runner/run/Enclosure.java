@@ -24,7 +24,7 @@ public interface Enclosure {
     void limit(Limits limits) throws IOException;
 
     /** Gives it the share of the CPU that such a start is due. It begins as {@link Urgency#WANTED}, below the apps that serve. */
-    default void rank(Urgency urgency) {}
+    default void rank(Urgency urgency, double orphansWeight) {}
 
     /** Makes it the equal of the apps that serve, for the CPU and for memory. Until then it is the first to be killed for memory. */
     void promote();

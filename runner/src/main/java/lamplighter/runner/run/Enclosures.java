@@ -21,8 +21,8 @@ public interface Enclosures {
         return List.of();
     }
 
-    /** Keeps a busy agent from starving what runs in them. Returns what ends that, which is to be run once. */
-    default Runnable reserveCpu() {
+    /** Keeps a busy agent or busy apps from starving an orphan's start or its fetch. Returns what ends that, which is to be run once. */
+    default Runnable reserveCpu(double orphansWeight) {
         return () -> {};
     }
 

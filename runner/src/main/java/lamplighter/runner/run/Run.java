@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param environment the box's variables. A run inherits no others.
  * @param reach as it starts; null from an agent of 0.6.1
  * @param urgency of its start or preparation; null from an agent of 0.6.1
+ * @param orphansWeight for the CPU, if it is an orphan. An app that serves has 1. Null from an agent of 0.6.1
  */
 public record Run(
         int id,
@@ -26,7 +27,8 @@ public record Run(
         Map<String, String> environment,
         RunSpec spec,
         @Nullable Reach reach,
-        @Nullable Urgency urgency) {
+        @Nullable Urgency urgency,
+        @Nullable Double orphansWeight) {
     public Run {
         if (!appId.matches("[0-9a-f]{32}")) {
             throw new IllegalArgumentException("'" + appId + "' is not an app's id");
@@ -34,16 +36,25 @@ public record Run(
     }
 
     public Run(int id, String appId, String app, int port, Map<String, String> environment, RunSpec spec) {
-        this(id, appId, app, port, environment, spec, Reach.OPEN, Urgency.WANTED);
+        this(id, appId, app, port, environment, spec, Reach.OPEN, Urgency.WANTED, 1.0);
     }
 
     /** Only a container can have any but {@link Reach#OPEN}. Another run ends before it starts. */
     public Run withReach(Reach next) {
-        return new Run(id, appId, app, port, environment, spec, next, urgency);
+        return new Run(id, appId, app, port, environment, spec, next, urgency, orphansWeight);
     }
 
     public Run withUrgency(Urgency next) {
-        return new Run(id, appId, app, port, environment, spec, reach, next);
+        return new Run(id, appId, app, port, environment, spec, reach, next, orphansWeight);
+    }
+
+    public Run withOrphansWeight(double next) {
+        return new Run(id, appId, app, port, environment, spec, reach, urgency, next);
+    }
+
+    @Override
+    public Double orphansWeight() {
+        return requireNonNullElse(orphansWeight, 1.0);
     }
 
     @Override

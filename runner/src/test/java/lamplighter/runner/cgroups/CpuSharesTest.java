@@ -16,8 +16,8 @@ class CpuSharesTest {
 
     /** An agent has a cgroup with a weight, or a low nice value, or neither. */
     @ParameterizedTest
-    @CsvSource({"10000, 0, 5000", "100, 0, 100", ", 0, 465", ", 10, 100"})
-    void appsGetHalfTheAgentsWeightUntilTheLastOrphanHasStarted(Integer ofAgent, int appNice, int raised)
+    @CsvSource({"10000, 0, 2500", "100, 0, 100", ", 0, 232", ", 10, 100"})
+    void appsGetAQuarterOfTheAgentsWeightUntilTheLastOrphanHasStarted(Integer ofAgent, int appNice, int raised)
             throws IOException {
         Path weight = weigh("box", 100);
         if (ofAgent != null) {
@@ -25,8 +25,8 @@ class CpuSharesTest {
         }
         var shares = new CpuShares(new Cgroup(weight.getParent().toString(), Map.of()), appNice);
 
-        Runnable first = shares.reserve();
-        Runnable second = shares.reserve();
+        Runnable first = shares.reserve(1);
+        Runnable second = shares.reserve(1);
         first.run();
         assertThat(weight).hasContent(Integer.toString(raised));
 

@@ -17,7 +17,7 @@ import lamplighter.simulator.kernel.Timeline;
  */
 public final class Hardware implements Machine {
     private static final double START_WEIGHT = 0.05;
-    private static final double ORPHAN_WEIGHT = 4;
+    private static final double ORPHAN_WEIGHT = 0.25;
     private static final double IDLE_AVERAGED_OVER = 50 * Timeline.MILLISECOND;
     private static final long OVERRUN_SEEN_WITHIN = 20 * Timeline.MILLISECOND;
 
@@ -26,6 +26,7 @@ public final class Hardware implements Machine {
     private final List<Share> shares = new ArrayList<>();
     private final List<Share> computing = new ArrayList<>();
     private double speed = 1;
+    private long usualLimitBytes;
     private long reckonedAt;
     private long alarmAt = Long.MAX_VALUE;
     private double recentlyBusy;
@@ -61,10 +62,14 @@ public final class Hardware implements Machine {
         return size.mebibytes() == 0 ? Long.MAX_VALUE : Math.max(0, memoryBytes() - usedBytes());
     }
 
-    /** As a box with containers has by default. Nothing here enforces it. */
+    /** As a box with containers does. Nothing here enforces it. */
+    public void limitRunsTo(long mebibytes) {
+        usualLimitBytes = mebibytes << 20;
+    }
+
     @Override
     public long usualLimitBytes() {
-        return 512L << 20;
+        return usualLimitBytes;
     }
 
     /** Runs get only this share of the time that they would have, as beside a greedy tenant of the same host. */
@@ -87,7 +92,9 @@ public final class Hardware implements Machine {
 
     /** @param killed hears that the kernel has killed the run for memory */
     Share open(AppCost cost, Urgency urgency, Runnable killed) {
-        var share = new Share(cost, urgency == Urgency.ORPHAN ? ORPHAN_WEIGHT : START_WEIGHT, killed);
+        long rivals = computing.stream().filter(other -> !other.starting).count();
+        var share =
+                new Share(cost, urgency == Urgency.ORPHAN ? ORPHAN_WEIGHT * Math.max(1, rivals) : START_WEIGHT, killed);
         shares.add(share);
         return share;
     }

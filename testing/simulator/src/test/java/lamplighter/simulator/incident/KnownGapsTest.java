@@ -380,6 +380,7 @@ class KnownGapsTest extends Incident {
         fleet.setWorkload(new Workload(
                 app -> app.equals(SHOP) ? small.withMebibytes(500) : small, _ -> new BoxSize(1, 1000), FOR_GOOD));
         fleet.open();
+        fleet.boxes().getFirst().hardware().limitRunsTo(512);
         runFor(20);
         for (int visit = 0; visit < 180; visit++) {
             assertThat(await(send(SimulatedFleet.hostname(1 + visit % 9), false)))

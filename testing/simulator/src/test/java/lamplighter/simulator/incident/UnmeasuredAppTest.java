@@ -22,6 +22,7 @@ class UnmeasuredAppTest extends Incident {
         fleet.setWorkload(new Workload(
                 app -> app.equals(SHOP) ? small.withMebibytes(500) : small, _ -> new BoxSize(1, 1000), FOR_GOOD));
         fleet.open();
+        fleet.boxes().getFirst().hardware().limitRunsTo(512);
         runFor(20);
         for (int app = 1; app < 10; app++) {
             assertThat(await(send(SimulatedFleet.hostname(app), false))).isInstanceOf(Answer.Served.class);

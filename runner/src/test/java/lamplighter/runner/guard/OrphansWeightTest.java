@@ -15,19 +15,19 @@ import lamplighter.runner.run.RunSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class OrphansShareTest {
+class OrphansWeightTest {
     @TempDir
     Path dir;
 
     @Test
-    void anOrphansStartOutweighsTheAppsThatServeUntilItIsOneOfThem() throws Exception {
+    void anOrphansStartHasItsOwnWeightUntilItServes() throws Exception {
         try (var guard = GuardFixture.ofCommand(dir, "sleep 600")) {
             guard.lease(Duration.ofMinutes(10));
             Path neighbour = start(guard, 1, Urgency.WANTED);
             guard.tell(all -> all.promote(1));
             Path orphan = start(guard, 2, Urgency.ORPHAN);
 
-            assertThat(weight(orphan)).isEqualTo(4 * weight(neighbour));
+            assertThat(weight(orphan)).isEqualTo(3 * weight(neighbour));
             guard.tell(all -> all.promote(2));
             assertThat(weight(orphan)).isEqualTo(weight(neighbour));
         }
@@ -36,7 +36,7 @@ class OrphansShareTest {
     private Path start(GuardFixture guard, int id, Urgency urgency) {
         var environment = Map.of("PATH", "/usr/bin:/bin", "FOLDER", dir.toString());
         var run = new Run(id, "%032x".formatted(id), "app", 1, environment, RunSpec.NONE);
-        guard.tell(all -> all.start(run.withUrgency(urgency)));
+        guard.tell(all -> all.start(run.withUrgency(urgency).withOrphansWeight(3)));
         var members = (Members.OfCgroup) guard.started.get(id).members();
         return new Cgroup(members.folder(), members.legacy()).accounts("cpu").folder();
     }
