@@ -190,4 +190,11 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
             }
         });
     }
+
+    /** The incarnation is over. The next one's lease must not let their early runs' writes be saved. */
+    void closeExpected() {
+        List<Expected> all = List.copyOf(expected.values());
+        expected.clear();
+        all.forEach(ahead -> ahead.volume().close());
+    }
 }

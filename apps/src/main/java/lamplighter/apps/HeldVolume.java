@@ -246,8 +246,9 @@ final class HeldVolume implements LoadedVolume.Holder {
         close();
     }
 
+    /** In a retired agent it does nothing, since the next may have given the volume to a run. */
     void close() {
-        if (loaded != null) {
+        if (loaded != null && !isRetired()) {
             loaded.close();
         }
     }

@@ -527,6 +527,7 @@ public final class HostedApps implements Apps {
 
     private CompletableFuture<Void> killEverything() {
         box.arrivals.callOffAll();
+        box.volumes.closeExpected();
         return CompletableFuture.allOf(List.copyOf(appsBySlot.values()).stream()
                         .map(slotApps -> vacate(slotApps.tenure(), SlotApps::kill))
                         .toArray(CompletableFuture[]::new))
