@@ -46,6 +46,7 @@ public final class HttpRun implements AppRun, RunListener {
     private static final int A_CLOSE_FRAME = 8;
 
     private final Launcher launcher;
+    private final @Nullable LoadedVolume volume;
     private final EventLoop loop;
     private final AppRun.Listener listener;
     private final ChunkedUploads uploads;
@@ -68,11 +69,13 @@ public final class HttpRun implements AppRun, RunListener {
     private HttpRun(
             Launcher launcher,
             @Nullable RunTenure tenure,
+            @Nullable LoadedVolume volume,
             EventLoop loop,
             AppRun.Listener listener,
             ChunkedUploads uploads) {
         this.launcher = launcher;
         this.tenure = tenure;
+        this.volume = volume;
         this.loop = loop;
         this.listener = listener;
         this.uploads = uploads;
@@ -113,7 +116,8 @@ public final class HttpRun implements AppRun, RunListener {
 
             @Override
             public @Nullable AppRun start(RunTenure tenure, AppRun.Listener listener) {
-                var run = new HttpRun(launcher, tenure, traffic.loop(), listener, new ChunkedUploads(uploads));
+                var run = new HttpRun(
+                        launcher, tenure, tenure.volume(), traffic.loop(), listener, new ChunkedUploads(uploads));
                 return run.launchedAs(launcher.launch(tenure, run));
             }
 
@@ -124,7 +128,7 @@ public final class HttpRun implements AppRun, RunListener {
 
             @Override
             public @Nullable AppRun startEarly(Notice notice, @Nullable LoadedVolume volume, AppRun.Listener listener) {
-                var run = new HttpRun(launcher, null, traffic.loop(), listener, new ChunkedUploads(uploads));
+                var run = new HttpRun(launcher, null, volume, traffic.loop(), listener, new ChunkedUploads(uploads));
                 return run.launchedAs(launcher.launchEarly(notice, volume, run));
             }
         };
@@ -301,7 +305,6 @@ public final class HttpRun implements AppRun, RunListener {
     @Override
     public RunUsage usage() {
         RunUsage own = launcher.usage(id);
-        LoadedVolume volume = tenure.volume();
         return volume == null || own.equals(RunUsage.UNKNOWN)
                 ? own
                 : new RunUsage(own.cpu(), own.waitedForCore(), own.memoryBytes() + volume.memoryBytes());
