@@ -16,9 +16,15 @@
  *   OBJECTS  how many each may add
  *   SAVES    how many saves are tried in all
  *   READER   1 if there is a reader
+ *   EDITOR   defined if there is an operator, who takes a snapshot, restores one or imports, by one put on any older head
  */
 
+#ifdef EDITOR
+#define ALL         8
+#else
 #define ALL         (OWNERS * OBJECTS)
+#endif
+#define STAGED      128         /* the operator's upload */
 #define bit(n)      (1 << (n))
 #define below(n)    (bit(n) - 1)
 #define named(h)    (h.live | h.snapshot)
@@ -52,6 +58,12 @@ byte made;
 byte confirmed, saves;
 byte highest;                   /* of the generations that have opened it */
 
+/* The operator */
+byte stagedFor;                 /* the opening that its upload belongs to */
+Head edited;
+byte editExpects;
+bool hasRead, hasEdited;
+
 /* The reader */
 byte seenLive;
 bool missed;
@@ -70,7 +82,7 @@ inline copy(to, from) {
 #endif
 
 #ifndef WITHOUT_SPARING_NEWER_OBJECTS
-#define JUDGED below(head.next)
+#define JUDGED (below(head.next) | (stagedFor && head.opening >= stagedFor -> STAGED : 0))
 #else
 #define JUDGED made
 #endif
@@ -92,7 +104,7 @@ inline stop() {
 inline drop(objects) {
     me.draft.live = me.draft.live & ~(objects);
 #ifndef WITHOUT_SPARING_A_SNAPSHOTS_OBJECTS
-    me.dropped = me.dropped | ((objects) & ~below(me.snapshotsNext))
+    me.dropped = me.dropped | ((objects) & ~(below(me.snapshotsNext) | (me.snapshotsNext -> STAGED : 0)))
 #else
     me.dropped = me.dropped | (objects)
 #endif
@@ -256,10 +268,56 @@ end:
     od
 }
 
+#ifndef WITHOUT_A_CONDITIONAL_EDIT
+#define MAY_EDIT (head.tag == editExpects)
+#else
+#define MAY_EDIT true
+#endif
+
+#ifndef WITHOUT_REFUSING_AN_OVERTAKEN_UPLOAD
+#define IS_AHEAD (stagedFor > head.opening)
+#else
+#define IS_AHEAD true
+#endif
+
+/* There is room for one snapshot, so the one that an edit takes pushes out the one that it restores. */
+proctype Editor() {
+end:
+    do
+    :: d_step {
+        !stagedFor && !hasRead ->
+        printf("an operator uploads\n");
+        stagedFor = head.opening + 2; stored = stored | STAGED; made = made | STAGED
+    }
+    :: atomic {
+        !hasRead ->
+        hasRead = true; editExpects = head.tag;
+        copy(edited, head);
+        edited.tag = 48; edited.opening++; edited.snapshot = head.live;
+        if
+        :: head.snapshot -> printf("it sends a restore\n"); edited.live = head.snapshot
+        :: stagedFor && IS_AHEAD -> printf("it sends an import\n"); edited.live = STAGED; edited.opening = stagedFor
+        :: printf("it sends a snapshot\n")
+        fi;
+        edited.next = edited.opening * OBJECTS
+    }
+    :: d_step {
+        hasRead && !hasEdited && MAY_EDIT ->
+        printf("its edit lands\n");
+        hasEdited = true;
+        copy(head, edited);
+        check()
+    }
+    od
+}
+
 init {
     byte o;
     atomic {
         for (o : 0 .. OWNERS - 1) { run Opener(o) }
+#ifdef EDITOR
+        run Editor();
+#endif
         o = 0
     }
 #if READER
