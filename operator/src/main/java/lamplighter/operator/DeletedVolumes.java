@@ -165,7 +165,7 @@ public final class DeletedVolumes {
                                 : Futures.done()));
     }
 
-    /** Completes with false if the app has yet to stop. One that has been restored keeps all that it has. */
+    /** Completes with whether the note may go. An app that has been restored keeps all that it has. */
     private static CompletableFuture<Boolean> sweep(Session session, Note note) {
         var found = new ArrayList<VolumeStore>();
         List<Context> buckets = Stream.concat(
@@ -189,7 +189,7 @@ public final class DeletedVolumes {
                 .thenCompose(catalog -> {
                     AppRow app = catalog.app(note.app().name());
                     if (app != null && app.id().equals(note.app().id())) {
-                        return completedFuture(!app.isDeleting());
+                        return app.isDeleting() ? completedFuture(false) : areAllInUse(session, app, found);
                     }
                     return Fanout.each(found, 1, volume -> {
                                 var deleted = new CompletableFuture<Void>();
@@ -198,6 +198,16 @@ public final class DeletedVolumes {
                             })
                             .thenApply(_ -> true);
                 });
+    }
+
+    /** A paused sweep may yet delete any other, and only the note keeps a restore away from that. */
+    private static CompletableFuture<Boolean> areAllInUse(Session session, AppRow app, List<VolumeStore> volumes) {
+        return session.slots()
+                .read(app.slot())
+                .thenCompose(stored -> session.slots().stateOf(app.id(), stored.binding()))
+                .thenApply(state -> volumes.stream()
+                        .allMatch(volume -> state.versions().volume() instanceof AppVolume used
+                                && used.id().equals(volume.id().value())));
     }
 
     private static String notesOf(AppId app) {

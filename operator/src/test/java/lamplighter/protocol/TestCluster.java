@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -50,6 +51,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -114,6 +116,9 @@ public final class TestCluster {
 
     /** The boxes whose guards know only format 3. */
     public final Set<String> oldGuards = new TreeSet<>();
+
+    /** What a box does about an order to edit a volume. */
+    public BiConsumer<VolumeEdit, Runnable> volumeEditor = (_, done) -> done.run();
 
     private final UnaryOperator<Context> view;
     private final Map<String, Box> boxes = new TreeMap<>();
@@ -396,6 +401,11 @@ public final class TestCluster {
                 restarted.add(app.app().name());
                 done.run();
             });
+        }
+
+        @Override
+        public void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
+            volumeEditor.accept(edit, done);
         }
 
         @Override

@@ -1,0 +1,147 @@
+package lamplighter.operator.volumes;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import lamplighter.operator.DeletedVolumes;
+import lamplighter.operator.Progress;
+import lamplighter.operator.fleet.ClusterSettings;
+import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.move.ClusterMove;
+import lamplighter.operator.recovery.LostApps;
+import lamplighter.protocol.kernel.bucket.PrefixedBucket;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.VolumeId;
+import org.junit.jupiter.api.Test;
+
+class DeletionTest extends WithVolumes {
+    private void startAnEdge() {
+        new DeletedVolumes(world.context("edge")).keepSweeping();
+    }
+
+    @Test
+    void theHeadGoesFirstAndALatePutIsSweptToo() {
+        AppVolume volume = volumeOf(SHOP);
+        var id = new VolumeId(volume.id());
+        List<String> neighbours = keysOf(volumeOf(BLOG));
+        world.takeCalls();
+
+        world.await(cluster.changes.deleteApp(SHOP));
+
+        assertThat(keysOf(volume)).isEmpty();
+        assertThat(world.takeCalls().stream()
+                        .filter(call ->
+                                call.kind().equals("delete") && call.key().startsWith(id.prefix()))
+                        .findFirst()
+                        .orElseThrow()
+                        .key())
+                .isEqualTo(id.headKey());
+        startAnEdge();
+        world.runFor(ofMinutes(2));
+        world.store(id.key(new ObjectId(9, 9, 9, 1)), new byte[5]);
+        world.setClockStep(Duration.ofHours(1));
+        world.runFor(ofMinutes(2));
+        assertThat(world.keys(AppVolume.KEYS)).isEqualTo(neighbours);
+    }
+
+    @Test
+    void anEdgeFinishesADeletionThatIsInterruptedAnywhere() {
+        startAnEdge();
+        for (int calls = 1; ; calls += 2) {
+            String app = "b" + calls + ".example";
+            cluster.add(app, null);
+            define(app);
+            replace(app, "private");
+            AppVolume volume = volumeOf(app);
+
+            boolean wasInterrupted = interrupt(calls, context -> new HostChanges(context).deleteApp(app));
+            world.await(cluster.changes.settle(cluster.catalog().unsettled()));
+            world.runFor(ofSeconds(70));
+
+            assertThat(keysOf(volume).isEmpty())
+                    .as("after %d calls", calls)
+                    .isEqualTo(cluster.catalog().app(app) == null);
+            if (!wasInterrupted) {
+                return;
+            }
+        }
+    }
+
+    @Test
+    void aVolumeInAnotherBucketGoesThoughTheSettingHasChangedAndItsBoxHasDied() {
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        cluster.add("c.example", null);
+        define("c.example");
+        replace("c.example", "private");
+        assertThat(world.keys("s3://data/")).isNotEmpty();
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket(null)));
+        cluster.powerOff(cluster.explain("c.example").slotStatus().server().box());
+
+        world.await(cluster.changes.deleteApp("c.example"));
+
+        assertThat(world.keys("s3://data/")).isEmpty();
+    }
+
+    @Test
+    void aRestoredAppIsSafeFromEverySweepAndEveryLateDelete() {
+        backUp();
+        List<String> keys = keysOf(volumeOf(SHOP));
+        world.failUnder(new VolumeId(volumeOf(SHOP).id()).headKey());
+        assertThatThrownBy(() -> world.await(cluster.changes.deleteApp(SHOP))).hasMessageContaining("is not complete");
+        world.failUnder(null);
+        assertThat(world.keys(AppVolume.KEYS)).containsAll(keys);
+
+        restoreApp(SHOP);
+        startAnEdge();
+        world.runFor(ofMinutes(2));
+        world.setClockStep(Duration.ofHours(1));
+        world.runFor(ofMinutes(2));
+        assertThat(world.keys(AppVolume.KEYS + ".deleted/"))
+                .as("while a paused sweep may yet delete the old volume")
+                .hasSize(1);
+        keys.forEach(world::erase);
+        world.setClockStep(Duration.ofHours(3));
+        world.runFor(ofMinutes(2));
+
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+        assertThat(world.keys(AppVolume.KEYS + ".deleted/")).isEmpty();
+    }
+
+    @Test
+    void aRecoveryKeepsVolumesEvenOfAppsWhoseStateIsLost() {
+        int slot = cluster.routed(SHOP).app().slot();
+        Versions before = versions(SHOP);
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.erase(Binding.key(slot));
+
+        assertThat(cluster.recover().lostApps()).containsExactly(SHOP);
+        cluster.startBoxes("a", "b");
+        world.await(LostApps.confirm(cluster.context, List.of(SHOP)));
+        define(SHOP);
+
+        assertThat(volumeOf(SHOP).id()).isEqualTo(before.volume().id());
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+        assertThat(text(BLOG)).isEqualTo("first of " + BLOG);
+    }
+
+    @Test
+    void aMoveRefusesToLeaveVolumesBehind() {
+        var move = new ClusterMove(
+                cluster.context,
+                _ -> new PrefixedBucket(cluster.context.bucket(), "new/"),
+                new BucketAddress("s3://new", null),
+                Progress.NONE);
+
+        assertThatThrownBy(() -> world.await(move.run()))
+                .hasMessageContainingAll("holds volumes", "lamplighter backup", "lamplighter restore");
+        assertThat(world.keys("new/")).isEmpty();
+    }
+}

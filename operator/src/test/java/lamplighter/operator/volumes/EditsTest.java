@@ -1,0 +1,192 @@
+package lamplighter.operator.volumes;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import lamplighter.operator.OperatorException;
+import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Sender;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Retention;
+import lamplighter.volume.Snapshot;
+import lamplighter.volume.VolumeId;
+import org.junit.jupiter.api.Test;
+
+class EditsTest extends WithVolumes {
+    @Test
+    void aSnapshotOfASleepingAppIsRestoredAndThatIsUndone() {
+        String first = world.await(commands(SHOP).snapshot());
+        replace(SHOP, "second");
+
+        String undo = world.await(commands(SHOP).restore(first));
+        collect(SHOP);
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+
+        world.await(commands(SHOP).restore(undo));
+        collect(SHOP);
+        assertThat(text(SHOP)).isEqualTo("second");
+        assertThat(text(BLOG)).isEqualTo("first of " + BLOG);
+    }
+
+    @Test
+    void aBusyOwnerTakesASnapshotAndGoesOn() {
+        Writer writer = new Writer(SHOP).takingOrders();
+        writer.count();
+        world.runUntil(() -> writer.confirmed > 3);
+
+        String snapshot = world.await(commands(SHOP).snapshot());
+        int atLatest = writer.confirmed + 1;
+        world.runUntil(() -> writer.confirmed > atLatest + 3);
+        assertThat(writer.ending).isNull();
+
+        String undo = world.await(commands(SHOP).restore(snapshot));
+        assertThat(Integer.parseInt(text(SHOP))).isBetween(4, atLatest);
+        cluster.volumeEditor = (_, done) -> done.run();
+        world.await(commands(SHOP).restore(undo));
+        assertThat(Integer.parseInt(text(SHOP))).isBetween(writer.confirmed, writer.confirmed + 1);
+    }
+
+    @Test
+    void anUploadOutlastsCollectorsAndNewOwners() {
+        var uploaded = new CompletableFuture<Void>();
+        var goOn = new CompletableFuture<Void>();
+        var replaced = commands(SHOP)
+                .replace(_ -> staging -> uploadOf("imported").into(staging).thenCompose(result -> {
+                    uploaded.complete(null);
+                    return goOn.thenApply(_ -> result);
+                }));
+        world.await(uploaded);
+        for (int owner = 0; owner < 3; owner++) {
+            new Writer(SHOP).takingOrders().save("of owner " + owner);
+            collect(SHOP);
+        }
+
+        goOn.complete(null);
+        String undo = world.await(replaced).orElseThrow();
+        collect(SHOP);
+
+        assertThat(text(SHOP)).isEqualTo("imported");
+        world.await(commands(SHOP).restore(undo));
+        assertThat(text(SHOP)).isEqualTo("of owner 2");
+    }
+
+    @Test
+    void anImportThatWasPausedThroughAnotherChangesNothing() {
+        var goOn = new CompletableFuture<Void>();
+        var paused = commands(SHOP)
+                .replace(_ -> staging -> uploadOf("late").into(staging).thenCombine(goOn, (result, _) -> result));
+        world.runFor(ofSeconds(5));
+        replace(SHOP, "newer");
+        new Writer(SHOP).save("newest");
+        collect(SHOP);
+
+        goOn.complete(null);
+
+        assertThatThrownBy(() -> world.await(paused)).hasMessageContaining("overtaken");
+        assertThat(text(SHOP)).isEqualTo("newest");
+    }
+
+    @Test
+    void aPausedOwnerEditsNoHeirsVolume() {
+        String first = world.await(commands(SHOP).snapshot());
+        var paused = new Writer(SHOP);
+        var heir = new Writer(SHOP);
+        heir.save("the heir's");
+
+        var done = new CompletableFuture<Void>();
+        paused.volume.closeAndEdit(new VolumeEdit("undo-late", first, null), () -> done.complete(null));
+        world.await(done);
+
+        assertThat(text(SHOP)).isEqualTo("the heir's");
+        heir.save("and it goes on");
+    }
+
+    @Test
+    void anImportThatIsInterruptedAnywhereIsWholeOrAbsent() {
+        String before = text(SHOP);
+        for (int calls = 1; ; calls += 2) {
+            String next = "try " + calls;
+            boolean wasInterrupted =
+                    interrupt(calls, context -> commands(context, SHOP).replace(_ -> uploadOf(next)));
+            collect(SHOP);
+            String now = text(SHOP);
+            assertThat(now).isIn(before, next);
+            before = now;
+            if (!wasInterrupted) {
+                assertThat(now).isEqualTo(next);
+                return;
+            }
+        }
+    }
+
+    @Test
+    void aRefusedUploadLeavesNothing() {
+        List<String> keys = keysOf(volumeOf(SHOP));
+
+        var refused = commands(SHOP)
+                .replace(_ -> staging -> uploadOf("bad").into(staging).thenApply(_ -> {
+                    throw OperatorException.conflict("it is bad");
+                }));
+
+        assertThatThrownBy(() -> world.await(refused)).hasMessageContaining("it is bad");
+        assertThat(keysOf(volumeOf(SHOP))).isEqualTo(keys);
+    }
+
+    @Test
+    void aRepeatUnderARequestIdRestoresNoSecondTime() {
+        String first = world.await(commands(SHOP).snapshot());
+        Context caller = cluster.context.sentBy(Sender.SELF.with(new Conditions(List.of(), "once")));
+        String undo = world.await(commands(caller, SHOP).restore(first));
+        new Writer(SHOP).save("later");
+
+        assertThat(world.await(commands(caller, SHOP).restore(first))).isEqualTo(undo);
+        assertThat(text(SHOP)).isEqualTo("later");
+    }
+
+    @Test
+    void aStaleTagOrAnUnknownSnapshotChangesNothing() {
+        List<String> before = snapshots(SHOP);
+        Context stale = cluster.context.sentBy(Sender.SELF.with(new Conditions(List.of("abc.1"), null)));
+
+        assertThatThrownBy(() -> world.await(commands(stale, SHOP).snapshot()))
+                .matches(failure -> OperatorException.is(OperatorException.Kind.PRECONDITION_FAILED, failure));
+        assertThatThrownBy(() -> world.await(commands(SHOP).restore("none"))).hasMessageContaining("has no snapshot");
+        assertThat(snapshots(SHOP)).isEqualTo(before);
+    }
+
+    @Test
+    void aLostVolumeIsReportedAndAnImportGivesTheAppANewOne() {
+        AppVolume lost = volumeOf(SHOP);
+        world.erase(new VolumeId(lost.id()).headKey());
+        assertThat(world.await(VolumeReport.of(cluster.context, SHOP)).damage()).endsWith("is missing");
+        assertThatThrownBy(() -> world.await(commands(SHOP).snapshot())).hasMessageContaining("is missing");
+
+        assertThat(replace(SHOP, "imported")).isEmpty();
+
+        assertThat(text(SHOP)).isEqualTo("imported");
+        assertThat(volumeOf(SHOP).id()).isNotEqualTo(lost.id());
+        assertThat(cluster.restarted).contains(SHOP);
+    }
+
+    @Test
+    void eachKindOfSnapshotPushesOutOnlyItsOwnOldest() {
+        String undo = snapshots(SHOP).getFirst();
+        var taken = new ArrayList<String>();
+        for (int i = 0; i < 17; i++) {
+            taken.add(world.await(commands(SHOP).snapshot()));
+        }
+
+        taken.set(1, undo);
+        assertThat(snapshots(SHOP)).isEqualTo(taken.subList(1, 17));
+        assertThat(Stream.of(Retention.values()).mapToInt(Retention::kept).sum())
+                .isLessThanOrEqualTo(Snapshot.MOST);
+    }
+}

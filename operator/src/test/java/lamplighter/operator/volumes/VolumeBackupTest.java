@@ -1,0 +1,233 @@
+package lamplighter.operator.volumes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.Writer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import lamplighter.operator.DeletedVolumes;
+import lamplighter.operator.Progress;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.Sealer;
+import lamplighter.operator.backup.AppRestore;
+import lamplighter.operator.backup.Purpose;
+import lamplighter.operator.backup.Restore;
+import lamplighter.operator.fleet.ClusterSettings;
+import lamplighter.operator.hosts.Assignment;
+import lamplighter.operator.recovery.RiderPolicy;
+import lamplighter.operator.status.AppReport;
+import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.volume.Ending;
+import lamplighter.volume.ObjectId;
+import lamplighter.volume.VolumeId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VolumeBackupTest extends WithVolumes {
+    private static TestCluster emptyBucket() {
+        return new TestCluster(new TestWorld(2), UnaryOperator.identity());
+    }
+
+    @Test
+    void aBackupOfQuietVolumesOnlyReadsWhatTheirRootsUse() {
+        replace(SHOP, "second");
+        Set<ObjectId> used = copyOf(cluster, SHOP).soundIndex().objects();
+        var id = new VolumeId(volumeOf(SHOP).id());
+        world.takeCalls();
+
+        backUp();
+
+        List<TestWorld.Call> calls = world.takeCalls().stream()
+                .filter(call -> call.machine().equals("operator"))
+                .toList();
+        assertThat(calls).allMatch(call -> call.kind().equals("get"));
+        assertThat(calls.stream()
+                        .map(TestWorld.Call::key)
+                        .filter(key -> key.startsWith(id.prefix()) && !key.equals(id.headKey())))
+                .containsExactlyInAnyOrderElementsOf(used.stream().map(id::key).toList());
+        TestCluster other = emptyBucket();
+        restore(other);
+        assertThat(text(other, SHOP)).isEqualTo("second");
+        assertThat(text(other, BLOG)).isEqualTo("first of " + BLOG);
+    }
+
+    @Test
+    void aBackupThatTheAppOutrunsTakesASnapshot() {
+        Writer writer = new Writer(SHOP).takingOrders();
+        writer.count();
+        world.runUntil(() -> writer.confirmed > 3);
+        world.slowReadsUnder(new VolumeId(volumeOf(SHOP).id()).prefix() + "0", ofMillis(900));
+
+        backUp();
+
+        assertThat(writer.ending).isNull();
+        assertThat(snapshots(SHOP)).anyMatch(id -> id.startsWith("copy-"));
+        TestCluster other = emptyBucket();
+        restore(other);
+        assertThat(Integer.parseInt(text(other, SHOP))).isBetween(4, writer.confirmed + 1);
+    }
+
+    @Test
+    void aRestoreTakesASnapshotFirstAndDeletesNoVolumeThatTheBackupLacks() {
+        cluster.add("later.example", null);
+        world.await(new AppDefinitions(cluster.context, cluster.changes, Sealer.NONE)
+                .set("later.example", Map.of("image", "shop:1")));
+        backUp();
+        cluster.add("new.example", null);
+        for (String app : List.of("later.example", "new.example")) {
+            define(app);
+            replace(app, "of " + app);
+        }
+        AppVolume ofNew = volumeOf("new.example");
+        List<String> keys = keysOf(ofNew);
+        var writer = new Writer(SHOP);
+        writer.save("second");
+        world.await(cluster.changes.deleteApp(BLOG));
+
+        restore(cluster);
+        cluster.settle();
+        new DeletedVolumes(world.context("edge")).keepSweeping();
+        world.runFor(ofMinutes(2));
+
+        assertThat(world.await(writer.write("of a box that missed it"))).isInstanceOf(Ending.Superseded.class);
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+        assertThat(text(BLOG)).isEqualTo("first of " + BLOG);
+        assertThat(text("later.example")).isEqualTo("of later.example");
+        assertThat(keysOf(ofNew)).isEqualTo(keys);
+        world.await(commands(SHOP).restore(snapshots(SHOP).getLast()));
+        assertThat(text(SHOP)).isEqualTo("second");
+    }
+
+    @Test
+    void aRehearsalTouchesNothingInTheRealFleetsVolumeBucket() {
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        cluster.add("c.example", null);
+        define("c.example");
+        replace("c.example", "real");
+        backUp();
+        TestCluster copy = emptyBucket();
+
+        copy.world.await(Restore.of(archive, Progress.NONE)
+                .into(new BucketAddress("s3://copy", null), _ -> copy.context.bucket(), Purpose.REHEARSAL)
+                .run(copy.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
+
+        assertThat(text(copy, "c.example")).isEqualTo("real");
+        assertThat(copy.status().roster().settings().volumeBucket()).isNull();
+        copy.world.await(copy.changes.deleteApp("c.example"));
+        assertThat(copy.world.takeCalls()).noneMatch(call -> call.key().startsWith("s3://data"));
+    }
+
+    @Test
+    void aVolumeThatWasLostIsNamedAndNeverComesBackEmpty() {
+        var id = new VolumeId(volumeOf(SHOP).id());
+        world.rot(id.key(copyOf(cluster, SHOP).soundIndex().packs().iterator().next()));
+
+        assertThat(backUp().lostApps()).containsExactly(SHOP);
+
+        TestCluster other = emptyBucket();
+        restore(other);
+        assertThat(other.world.await(VolumeReport.of(other.context, SHOP)).damage())
+                .isNotNull();
+        assertThatThrownBy(() -> restoreApp(SHOP)).hasMessageContaining("had lost");
+    }
+
+    @Test
+    void aDamagedVolumeInABackupIsRefusedBeforeAnythingIsTouched() {
+        backUp();
+        archive.files().forEach((name, content) -> content[0] ^= (byte) (name.matches("volumes/.*[0-9]") ? 1 : 0));
+        world.takeCalls();
+
+        assertThatThrownBy(() -> restore(cluster)).hasMessageContaining("the backup is damaged");
+        assertThatThrownBy(() -> restoreApp(SHOP)).hasMessageContaining("the backup is damaged");
+        assertThat(world.takeCalls()).noneMatch(call -> call.machine().equals("operator"));
+    }
+
+    @Test
+    void oneAppGoesBackAndItsNeighbourIsLeftAlone() {
+        Definition definition = versions(SHOP).current();
+        backUp();
+        for (String app : List.of(SHOP, BLOG)) {
+            replace(app, "second");
+            cluster.commit(app, "second");
+            world.await(new AppDefinitions(cluster.context, cluster.changes, Sealer.NONE)
+                    .set(app, Map.of("image", "shop:2")));
+        }
+        long latest = versions(SHOP).latest();
+        AppTenure neighbour = cluster.serving(BLOG);
+
+        AppRestore.Result result = restoreApp(SHOP);
+
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+        assertThat(cluster.state(SHOP)).isEqualTo("first");
+        assertThat(versions(SHOP).current()).isEqualTo(definition);
+        assertThat(versions(SHOP).latest()).isGreaterThan(latest);
+        assertThat(cluster.restarted).containsOnly(SHOP);
+        assertThat(cluster.serving(BLOG)).isSameAs(neighbour);
+        assertThat(List.of(text(BLOG), cluster.state(BLOG))).containsOnly("second");
+        world.await(commands(SHOP).restore(result.undo()));
+        assertThat(text(SHOP)).isEqualTo("second");
+    }
+
+    @Test
+    void aDeletedAppComesBackWithItsIdButTakesNothingThatIsNowAnothers() {
+        cluster.add(List.of(
+                new Assignment("sold.example", SHOP),
+                new Assignment("www.bought.example", SHOP),
+                new Assignment("shop.ours.example", SHOP),
+                new Assignment("*.ours.example", BLOG)));
+        AppId id = cluster.routed(SHOP).app().id();
+        Definition definition = versions(SHOP).current();
+        long generation = cluster.explain(SHOP).generation();
+        backUp();
+        world.await(cluster.changes.deleteApp(SHOP));
+        cluster.add(List.of(new Assignment("sold.example", SHOP), new Assignment("*.bought.example", BLOG)));
+        assertThatThrownBy(() -> restoreApp(SHOP)).hasMessageContaining("--as");
+
+        AppRestore.Result result = world.await(restoringApp(cluster.context, SHOP, "back"));
+
+        assertThat(result.hostnames()).containsExactlyInAnyOrder(SHOP, "shop.ours.example");
+        assertThat(result.skipped()).containsExactlyInAnyOrder("sold.example", "www.bought.example");
+        assertThat(cluster.routed(SHOP).app().id()).isEqualTo(id);
+        assertThat(cluster.explain(SHOP).generation()).isGreaterThan(generation);
+        assertThat(cluster.state(SHOP)).isEqualTo("first");
+        assertThat(cluster.state("sold.example")).isNull();
+        assertThat(versions("back").current()).isEqualTo(definition);
+        assertThat(text("back")).isEqualTo("first of " + SHOP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreOfOneAppThatIsInterruptedNeverRunsAMixtureAndItsRepeatFinishesIt(boolean wasDeleted) {
+        backUp();
+        boolean wasInterrupted = true;
+        for (int calls = 1; wasInterrupted; calls += 11) {
+            replace(SHOP, "second");
+            cluster.commit(SHOP, "second");
+            if (wasDeleted) {
+                world.await(cluster.changes.deleteApp(SHOP));
+            }
+
+            wasInterrupted = interrupt(calls, context -> restoringApp(context, SHOP, SHOP));
+
+            AppReport app = world.await(AppReport.ofApp(cluster.context, SHOP));
+            if (app.state().isDefined() && app.versions().mayRun()) {
+                assertThat(text(SHOP)).startsWith(new String(app.state().bytes(), UTF_8));
+            }
+            restoreApp(SHOP);
+            assertThat(List.of(text(SHOP), cluster.state(SHOP))).containsExactly("first of " + SHOP, "first");
+        }
+    }
+}
