@@ -71,7 +71,6 @@ public final class Volume implements Version {
 
     private boolean saving;
     private @Nullable Save awaitingUploads;
-    private int restores;
     private boolean collectionPlanned;
     private int collections;
     private @Nullable Contents contents;
@@ -109,7 +108,7 @@ public final class Volume implements Version {
      * @param onEnd told once, before those who wait, when the volume can be used no further
      */
     public void attach(Contents fileSystem, Consumer<Ending> onEnd) {
-        if (contents != null || restores > 0) {
+        if (contents != null) {
             throw new IllegalStateException("volume " + id + " is in use");
         }
         contents = fileSystem;
@@ -131,8 +130,8 @@ public final class Volume implements Version {
 
     /** Makes an object, and starts to upload it. Every head from the next on names it, until it is dropped. */
     public StoredObject add(byte[] content) {
-        if (content.length == 0 || content.length > MOST_OBJECT_BYTES || restores > 0) {
-            throw new IllegalArgumentException("volume " + id + " takes no object of " + content.length + " bytes now");
+        if (content.length == 0 || content.length > MOST_OBJECT_BYTES) {
+            throw new IllegalArgumentException("volume " + id + " takes no object of " + content.length + " bytes");
         }
         return draft.add(content);
     }
@@ -253,36 +252,6 @@ public final class Volume implements Version {
                 reply);
     }
 
-    /**
-     * Puts a snapshot in place of the present version, whole or not at all. No file system may be attached until it is answered.
-     *
-     * @param undo the id under which the same save keeps the present version. If that exists, the restore has been done before.
-     */
-    public void restore(String snapshot, String undo, Consumer<SaveResult> reply) {
-        if (contents != null) {
-            throw new IllegalStateException("volume " + id + " is in use");
-        }
-        restores++;
-        Consumer<SaveResult> answer = result -> {
-            restores--;
-            reply.accept(result);
-        };
-        Snapshot wanted = draft.snapshot(snapshot);
-        if (wanted == null || draft.snapshot(undo) != null) {
-            order(() -> draft.snapshot(undo) == null ? "there is no snapshot " + snapshot : null, answer);
-            return;
-        }
-        fetch(wanted.object(), result -> {
-            switch (result) {
-                case FetchResult.Fetched(StoredObject object) ->
-                    order(() -> restore(wanted, Inventory.decode(object), undo), answer);
-                case FetchResult.Outdated() ->
-                    answer.accept(new SaveResult.Refused("there is no snapshot " + snapshot));
-                case Ending why -> answer.accept(why);
-            }
-        });
-    }
-
     /** Stops at once, and saves nothing more. A save that is under way may still land. */
     public void close() {
         end(new Ending.Closed("volume " + id + " was closed"));
@@ -321,21 +290,6 @@ public final class Volume implements Version {
                 done.run();
             }
         });
-    }
-
-    private @Nullable String restore(Snapshot wanted, Inventory inventory, String undo) {
-        if (draft.snapshot(undo) != null) {
-            return null;
-        }
-        // It may have been dropped while its list was being read, and its objects collected.
-        if (!wanted.equals(draft.snapshot(wanted.id()))) {
-            return "there is no snapshot " + wanted.id();
-        }
-        String refusal = draft.takeSnapshot(undo, now());
-        if (refusal == null) {
-            draft.restore(inventory);
-        }
-        return refusal;
     }
 
     private void order(Supplier<@Nullable String> change, Consumer<SaveResult> reply) {
@@ -457,9 +411,7 @@ public final class Volume implements Version {
         if (superseded != null) {
             return superseded;
         }
-        boolean needed = draft.objects().contains(missing)
-                || present.snapshots().stream().anyMatch(one -> one.object().equals(missing));
-        return needed ? null : new FetchResult.Outdated();
+        return draft.objects().contains(missing) ? null : new FetchResult.Outdated();
     }
 
     private void planCollection() {

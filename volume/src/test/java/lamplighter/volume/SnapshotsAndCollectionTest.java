@@ -5,9 +5,13 @@ import static lamplighter.volume.Yard.ID;
 import static lamplighter.volume.Yard.rootOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.protocol.HeldCalls;
+import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.junit.jupiter.api.Test;
 
 class SnapshotsAndCollectionTest {
@@ -50,20 +54,48 @@ class SnapshotsAndCollectionTest {
     }
 
     @Test
+    void whileAVolumeChangesEachHourAndEachDayKeepTheVersionBeforeTheirFirstChange() {
+        owner.volume.takePeriodicSnapshots();
+        ObjectId last = owner.add(10);
+        owner.save("hour 0");
+        assertThat(owner.volume.snapshots()).isEmpty();
+
+        for (int hour = 1; hour <= 30; hour++) {
+            yard.world.runFor(Duration.ofHours(1));
+            owner.volume.drop(last);
+            last = owner.add(10);
+            owner.save("early in hour " + hour);
+            owner.save("hour " + hour);
+        }
+        yard.world.runFor(Duration.ofDays(3));
+
+        View view = yard.view();
+        List<String> kept = view.snapshots().stream()
+                .map(one -> one.id().replaceAll("-.*", " of ")
+                        + rootOf(((ReadResult.Found) yard.<ReadResult>await(reply -> view.snapshot(one.id(), reply)))
+                                .view()))
+                .toList();
+        assertThat(kept)
+                .hasSize(26)
+                .startsWith("daily of hour 0", "hourly of hour 5")
+                .contains("daily of hour 24")
+                .endsWith("hourly of hour 29");
+        assertThat(yard.storedObjects()).hasSize(2 * 26 + 1);
+    }
+
+    @Test
     void aRestoreCanBeUndoneAndIsNotDoneTwice() {
         ObjectId old = keptOnlyBy("kept");
+        assertThat(restore("kept", "undo")).isInstanceOf(EditResult.Made.class);
         Volume volume = yard.open(yard.world.context("box"), 1);
-
-        assertThat(restore(volume, "kept", "undo")).isInstanceOf(SaveResult.Saved.class);
         assertThat(rootOf(volume)).isEqualTo("old");
         assertThat(volume.objects()).containsExactly(old);
 
-        restore(volume, "undo", "redo");
-        assertThat(restore(volume, "kept", "undo")).isInstanceOf(SaveResult.Saved.class);
+        restore("undo", "redo");
+        assertThat(restore("kept", "undo")).isInstanceOf(EditResult.Made.class);
         assertThat(rootOf(yard.view())).isEqualTo("new");
-        assertThat(restore(volume, "unknown", "other"))
-                .isEqualTo(new SaveResult.Refused("there is no snapshot unknown"));
-        assertThat(volume.snapshots()).extracting(Snapshot::id).containsExactly("kept", "undo", "redo");
+        assertThat(restore("unknown", "other")).isEqualTo(new SaveResult.Refused("there is no snapshot unknown"));
+        assertThat(yard.view().snapshots()).extracting(Snapshot::id).containsExactly("kept", "undo", "redo");
     }
 
     @Test
@@ -74,8 +106,7 @@ class SnapshotsAndCollectionTest {
         owner.save("damaged");
         yard.world.erase(ID.key(lost));
 
-        assertThat(restore(yard.open(yard.world.context("box"), 2), "kept", "undo"))
-                .isInstanceOf(SaveResult.Saved.class);
+        assertThat(restore("kept", "undo")).isInstanceOf(EditResult.Made.class);
 
         assertThat(rootOf(yard.view())).isEqualTo("old");
     }
@@ -87,8 +118,8 @@ class SnapshotsAndCollectionTest {
         path.hold("get " + ID.key(owner.volume.snapshots().getFirst().object()));
         CompletableFuture<Boolean> collection = Yard.start(new VolumeStore(path.context(), ID)::collect);
         yard.world.runUntil(path::holdsAny);
+        restore("kept", "undo");
         Volume volume = yard.open(yard.world.context("box"), 2);
-        restore(volume, "kept", "undo");
         volume.dropSnapshot("kept", _ -> {});
         yard.world.runFor(ofMinutes(2));
 
@@ -145,8 +176,10 @@ class SnapshotsAndCollectionTest {
         return yard.view();
     }
 
-    private SaveResult restore(Volume volume, String snapshot, String undo) {
-        return yard.await(reply -> volume.restore(snapshot, undo, reply));
+    private EditResult restore(String snapshot, String undo) {
+        View seen = yard.view();
+        return yard.await(
+                reply -> yard.store().edit(seen, new VolumeEdit(undo, snapshot, null), new StoreTime(0), reply));
     }
 
     private void delete() {

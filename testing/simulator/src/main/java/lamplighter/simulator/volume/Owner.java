@@ -26,9 +26,8 @@ import lamplighter.volume.Volume;
 import lamplighter.volume.VolumeStore;
 import org.jspecify.annotations.Nullable;
 
-/** A keeper with a model file system. It may look at the volume early, opens it, may restore it, and then writes and reads at random. */
+/** A keeper with a model file system. It may look at the volume early, opens it, writes and reads at random, and may restore it as it closes. */
 final class Owner extends Actor implements Contents {
-    record Restore(String snapshot, String undo) {}
 
     /** A stalled app makes no more calls than this. */
     private static final int MOST_WAITING = 40;
@@ -42,7 +41,7 @@ final class Owner extends Actor implements Contents {
     private long lapsedUntil;
     private @Nullable View seen;
     private @Nullable Volume volume;
-    private @Nullable Restore restoring;
+
     private Tree tree = Tree.EMPTY;
     private long changes;
     private boolean ended;
@@ -66,7 +65,7 @@ final class Owner extends Actor implements Contents {
         })));
     }
 
-    void open(boolean restores) {
+    void open() {
         process.execute(() -> {
             Mark floor = site.floor;
             View early = seen;
@@ -80,11 +79,7 @@ final class Owner extends Actor implements Contents {
                     LossIsTold.opened(this, floor, opened.volume().mark());
                     volume = opened.volume();
                     site.record(volume.mark());
-                    if (restores && !volume.snapshots().isEmpty()) {
-                        restore();
-                    } else {
-                        begin();
-                    }
+                    begin();
                 } else {
                     site.count(Outcome.OPENING_REFUSED);
                 }
@@ -110,6 +105,17 @@ final class Owner extends Actor implements Contents {
         });
     }
 
+    void restore(Runnable done) {
+        process.execute(() -> {
+            if (volume != null && !volume.snapshots().isEmpty()) {
+                Edit edit = Edit.among(site, volume.snapshots(), random);
+                Consumer<Boolean> ended = hearing(edit.order().toString(), _ -> done.run());
+                volume.closeAndEdit(edit.order(), () -> ended.accept(true));
+                site.count(Outcome.RESTORED);
+            }
+        });
+    }
+
     /** Reads every block, makes a last change, and drops every snapshot. */
     void tidy() {
         process.execute(() -> {
@@ -122,12 +128,6 @@ final class Owner extends Actor implements Contents {
 
     boolean hasOpened() {
         return volume != null;
-    }
-
-    /** The restore that it has ordered. One that was answered with an ending may still land. */
-    @Nullable
-    Restore restoring() {
-        return restoring;
     }
 
     @Override
@@ -152,23 +152,6 @@ final class Owner extends Actor implements Contents {
         return requireNonNull(volume);
     }
 
-    private void restore() {
-        var restore = new Restore(random.oneOf(volume().snapshots()).id(), site.newName("undo"));
-        restoring = restore;
-        volume().restore(restore.snapshot(), restore.undo(), hearing(restore.toString(), result -> {
-            if (!(result instanceof Ending)) {
-                site.count(result instanceof SaveResult.Saved ? Outcome.RESTORED : Outcome.RESTORE_REFUSED);
-                begin();
-                if (random.nextBoolean()) {
-                    dropSnapshot(restore.snapshot());
-                }
-            }
-        }));
-        if (random.chance(0.3)) {
-            dropSnapshot(restore.snapshot());
-        }
-    }
-
     private void begin() {
         tree = site.rightBytes.treeOf(volume());
         if (site.isWhole()) {
@@ -181,6 +164,9 @@ final class Owner extends Actor implements Contents {
                 site.count(Outcome.SUPERSEDED);
             }
         });
+        if (workload.until() > 0) {
+            volume().takePeriodicSnapshots();
+        }
         Set<ObjectId> used = Set.copyOf(tree.blocks().values());
         List.copyOf(volume().objects()).stream()
                 .filter(id -> !used.contains(id))

@@ -1,5 +1,8 @@
 package lamplighter.simulator.volume;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -8,26 +11,44 @@ import lamplighter.simulator.check.Violation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change is confirmed only once a head has it, and every later head has it too. The one exception is a restore that was ordered,
+ * A change is confirmed only once a head has it, and every later head has it too. The one exception is a restore or an import that was ordered,
  * whose head keeps what it replaced in a snapshot. An owner begins with the tree that the bucket held when its opening landed.
  */
 final class SavesKept {
     private final Set<Tree> landed = new HashSet<>(Set.of(Tree.EMPTY));
-    private final Map<Owner, Tree> lastWritten = new HashMap<>();
+    private final Map<Actor, Tree> lastWritten = new HashMap<>();
 
-    void written(Owner writer, @Nullable StoredVolume before, StoredVolume after) {
+    /** By their snapshots, until they are made. */
+    private final Map<String, Edit> edits = new HashMap<>();
+
+    Edit ordered(Edit edit) {
+        edits.put(edit.order().snapshot(), edit);
+        return edit;
+    }
+
+    void written(Actor writer, @Nullable StoredVolume before, StoredVolume after) {
         Tree was = before == null ? Tree.EMPTY : before.tree();
-        Owner.Restore restore = writer.restoring();
-        if (restore != null
-                && before != null
-                && after.snapshots().containsKey(restore.undo())
-                && !before.snapshots().containsKey(restore.undo())) {
-            if (!after.tree().equals(before.snapshots().get(restore.snapshot()))
-                    || !was.equals(after.snapshots().get(restore.undo()))) {
+        Map<String, Tree> listed = before == null ? Map.of() : before.snapshots();
+        Tree replacement = null;
+        for (String id : Sets.difference(after.snapshots().keySet(), listed.keySet())) {
+            Edit edit = edits.remove(id);
+            boolean isPeriodic = id.matches("(hourly|daily)-.*");
+            if ((edit != null || isPeriodic) && !was.equals(after.snapshots().get(id))) {
                 throw new Violation(
-                        SavesKept.class, "%s's %s took %s to %s".formatted(writer, restore, was, after.tree()));
+                        SavesKept.class,
+                        "%s's %s has %s, and not %s"
+                                .formatted(writer, id, after.snapshots().get(id), was));
+            } else if (edit != null) {
+                replacement = edit.order().restore() != null
+                        ? listed.get(edit.order().restore())
+                        : requireNonNullElse(edit.imported(), was);
+            } else if (isPeriodic) {
+                writer.site.count(Outcome.PERIODIC_SNAPSHOT);
             }
-        } else if (!after.tree().follows(was)) {
+        }
+        if (replacement != null
+                ? !after.tree().equals(replacement)
+                : !after.tree().follows(was)) {
             throw new Violation(SavesKept.class, "%s replaced %s with %s".formatted(writer, was, after.tree()));
         }
         Tree tree = after.tree();

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.simulator.kernel.MachineClock;
@@ -32,7 +30,6 @@ final class Site implements ObjectTable.Watcher {
     final SnapshotsHold snapshotsHold = new SnapshotsHold();
     private final OneWriter oneWriter = new OneWriter();
     private final ObjectsKept objectsKept = new ObjectsKept();
-    private final Map<Uplink, Owner> owners = new HashMap<>();
 
     // What the binding would hold.
     long generation;
@@ -80,9 +77,7 @@ final class Site implements ObjectTable.Watcher {
     }
 
     Owner newOwner(long ofGeneration, Workload workload) {
-        var owner = new Owner(this, ofGeneration, workload);
-        owners.put(owner.uplink, owner);
-        return owner;
+        return new Owner(this, ofGeneration, workload);
     }
 
     void record(Mark mark) {
@@ -110,7 +105,10 @@ final class Site implements ObjectTable.Watcher {
         if (after == null) {
             objectsKept.deleted(writer, key);
         } else if (key.equals(VOLUME.headKey())) {
-            Owner owner = requireNonNull(owners.get(writer));
+            Actor owner = actors.stream()
+                    .filter(actor -> actor.uplink.equals(writer))
+                    .findFirst()
+                    .orElseThrow();
             StoredVolume next = requireNonNull(StoredVolume.in(this));
             oneWriter.written(owner);
             savesKept.written(owner, stored, next);

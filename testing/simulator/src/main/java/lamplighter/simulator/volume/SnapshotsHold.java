@@ -15,7 +15,7 @@ final class SnapshotsHold {
     private final Set<String> mayGo = new HashSet<>();
     private Map<String, Tree> listed = Map.of();
 
-    void written(Owner writer, StoredVolume after) {
+    void written(Actor writer, StoredVolume after) {
         listed.forEach((id, tree) -> {
             Tree now = after.snapshots().get(id);
             if (now == null ? !mayGo.contains(id) : !now.equals(tree)) {

@@ -4,8 +4,12 @@ package lamplighter.simulator.volume;
 public enum VolumeFault {
     /** A higher generation opens it, after an early look or with none. The old owner goes on as if its lease still ran. */
     TAKEOVER,
-    /** The same, and the heir restores a snapshot. */
+    /** The owner restores a snapshot as it closes, perhaps paused until after a takeover. */
     RESTORE,
+    /** A command takes or restores a snapshot under the owner, and the same generation opens it again. */
+    EDIT,
+    /** The same for an upload, which may take two minutes. */
+    IMPORT,
     /** Two or three open it at once, with the same generation or an older one. */
     RIVAL_OPENERS,
     /** The owner is killed or closes it, and the same generation opens it again. */
@@ -18,7 +22,7 @@ public enum VolumeFault {
     LATE_WRITES,
     /** A collector, which may pause at any call. */
     COLLECTION,
-    /** A collector pauses before it reads a snapshot, which is then restored and dropped. */
+    /** A collector pauses before it reads a snapshot, which is then restored and pushed out. */
     COLLECTION_ACROSS_A_RESTORE,
     BACKUP,
     OUTAGE,

@@ -35,6 +35,7 @@ public final class VolumeTrial {
     private final Site site;
     private final Workload workload;
     private Owner owner;
+    private boolean hasImported;
 
     public VolumeTrial(World world) {
         this.world = world;
@@ -51,7 +52,7 @@ public final class VolumeTrial {
 
     public void run() {
         world.trace("SEED", workload::toString);
-        owner.open(false);
+        owner.open();
         boolean harmful = random.chance(0.25);
         List<VolumeFault> kinds = random.someOf(
                 Stream.of(VolumeFault.values())
@@ -81,9 +82,14 @@ public final class VolumeTrial {
         }
     }
 
+    /** Only an import gets past what an interrupted one has left. */
     private void openAndTidy() {
+        if (hasImported) {
+            new Editor(site).importTree(Duration.ZERO);
+            site.runFor(ofMinutes(1));
+        }
         owner = site.newOwner(++site.generation, Workload.IDLE);
-        owner.open(false);
+        owner.open();
         site.runFor(ofMinutes(1));
         if (owner.hasOpened()) {
             owner.tidy();
@@ -103,11 +109,18 @@ public final class VolumeTrial {
         world.trace("FAULT", kind::toString);
         Actor victim = random.nextBoolean() ? owner : random.oneOf(site.actors);
         switch (kind) {
-            case TAKEOVER, RESTORE -> takeOver(++site.generation, kind == VolumeFault.RESTORE);
+            case TAKEOVER -> takeOver(++site.generation);
+            case RESTORE -> restore();
+            case EDIT -> reopenAfter(new Editor(site).restore(), Duration.ZERO);
+            case IMPORT -> {
+                hasImported = true;
+                Duration upload = someTime();
+                reopenAfter(new Editor(site).importTree(upload), upload);
+            }
             case RIVAL_OPENERS -> {
                 site.generation++;
                 for (int left = random.between(2, 3); left > 0; left--) {
-                    open(site.newOwner(site.generation - random.between(0, 1), workload), false);
+                    open(site.newOwner(site.generation - random.between(0, 1), workload));
                 }
             }
             case RESTART -> {
@@ -116,7 +129,7 @@ public final class VolumeTrial {
                 } else {
                     owner.process.kill();
                 }
-                takeOver(site.generation, false);
+                takeOver(site.generation);
             }
             case PAUSE -> pause(victim);
             case LAPSE -> owner.lapse(someTime());
@@ -136,7 +149,7 @@ public final class VolumeTrial {
                 collector.trap(
                         point -> point.startsWith("get " + OBJECTS) && world.now() < workload.until(),
                         () -> collector.pause(random.seconds(60, LONGEST_FAULT_SECONDS)));
-                takeOver(++site.generation, true);
+                restore();
             }
             case BACKUP -> perhapsPause(new Bystander(site, "backup").backUp());
             case OUTAGE -> site.store.goAway(random.seconds(0.5, 30), random.nextBoolean());
@@ -159,20 +172,36 @@ public final class VolumeTrial {
         }
     }
 
-    private void takeOver(long generation, boolean restores) {
-        Owner heir = site.newOwner(generation, workload);
-        if (random.nextBoolean()) {
-            heir.lookEarly();
-            world.timeline().after(random.seconds(0.05, 10), () -> open(heir, restores));
-        } else {
-            open(heir, restores);
+    private void restore() {
+        perhapsPause(owner);
+        owner.restore(this::reopen);
+    }
+
+    private void reopenAfter(Editor editor, Duration time) {
+        perhapsPause(editor);
+        world.timeline().after(time.plus(random.seconds(0.1, 5)), this::reopen);
+    }
+
+    private void reopen() {
+        if (world.now() < workload.until()) {
+            takeOver(site.generation);
         }
     }
 
-    private void open(Owner heir, boolean restores) {
+    private void takeOver(long generation) {
+        Owner heir = site.newOwner(generation, workload);
+        if (random.nextBoolean()) {
+            heir.lookEarly();
+            world.timeline().after(random.seconds(0.05, 10), () -> open(heir));
+        } else {
+            open(heir);
+        }
+    }
+
+    private void open(Owner heir) {
         if (!site.isDeleted()) {
             owner = heir;
-            heir.open(restores);
+            heir.open();
             perhapsPause(heir);
         }
     }
