@@ -101,6 +101,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         run = early.run();
         check = early.check();
         wasEarly = true;
+        tenure.setUrgency(app.demand.urgency());
         tenure.mounts(early.volume);
         early.passTo(this, tenure);
         watch(run, habits, false);

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
@@ -50,6 +51,9 @@ class EarlyRunIT {
             "never",
             ":");
 
+    /** Each run notes its name there first, and must find those of box a, and none of a run that was lost. */
+    private static final Set<String> WITH_VOLUMES = Set.of("patient", "hasty", "dials");
+
     /** A run's first, and the box that the bucket named just after it came. */
     private record Datagram(String run, String owner) {}
 
@@ -77,10 +81,15 @@ class EarlyRunIT {
                 "create",
                 app,
                 "early-start=" + (app.equals("never") ? "off" : "on"),
+                "volume=" + (WITH_VOLUMES.contains(app) ? "/data" : "off"),
                 "env.TFTP=" + outside.getLocalPort(),
                 "command=sh -c 'eval \"$APP\"'",
                 """
                 env.APP=run=$LAMPLIGHTER_BOX-$LAMPLIGHTER_GENERATION met=fine
+                if [ -d /data ]; then
+                  echo $run >>/data/runs
+                  grep -q ^a- /data/runs && [ $(grep -c $run /data/runs) = 1 ] || met=$(cat /data/runs)
+                fi
                 %s
                 echo $run $met >/tmp/index.html
                 exec httpd -f -p $PORT -h /tmp
