@@ -35,7 +35,7 @@ final class WakeOptions {
             paramLabel = "D",
             converter = Durations.Converter.class,
             description =
-                    "After SIGTERM, the longest that apps serve on while their heirs fetch their images or run --app-prepare (default: 2m).")
+                    "After SIGTERM, the longest that apps serve on while their heirs fetch their images or run --app-prepare (default: 2m). With 0s, no slot waits for its heir.")
     private Duration prepareLead = Preparer.DEFAULT_LEAD;
 
     @Option(

@@ -367,6 +367,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
     }
 
     @Override
+    public void keep(List<String> digests) {
+        guard.keepImages(digests);
+    }
+
+    @Override
     public void look(AppRef app, Definition definition, Consumer<Boolean> isAtHand) {
         if (settings.kind().prepares()) {
             guard.lookForImage(newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()), isAtHand);

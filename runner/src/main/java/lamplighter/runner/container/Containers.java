@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.image.FetchQueue;
 import lamplighter.runner.image.Image;
@@ -72,9 +73,16 @@ final class Containers implements RunKind {
     @Override
     public void prepare(LiveRun live, Runnable then) {
         withImage(live, true, _ -> {
-            sandboxes.expect();
+            if (live.run().urgency() != Urgency.STANDING) {
+                sandboxes.expect();
+            }
             then.run();
         });
+    }
+
+    @Override
+    public void keepImages(List<String> digests) {
+        images.keep(digests);
     }
 
     @Override

@@ -108,6 +108,7 @@ final class Guard {
             when Boolean.TRUE.equals(look.tagOnly()) -> withRuns(all -> all.lookUpTag(look.run()));
             case ToGuard.Prepare(Run run, Boolean imageOnly, Boolean _, Boolean _) ->
                 withRuns(all -> all.prepare(run, Boolean.TRUE.equals(imageOnly)));
+            case ToGuard.KeepImages keep -> withRuns(all -> all.keepImages(keep.digests()));
             case ToGuard.Reached(int run) -> withRuns(all -> all.reached(run));
             case ToGuard.Promote(int run) -> withRuns(all -> all.promote(run));
             case ToGuard.Stop(int run) -> withRuns(all -> all.stop(run));

@@ -25,6 +25,7 @@ import lamplighter.apps.AppGuard;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.node.MessagePipe;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.move.BucketMove;
@@ -93,6 +94,7 @@ public final class GuardLink implements AppGuard {
     // What a new guard must be told. This object's lock keeps older news from overtaking newer.
     private ToGuard.@Nullable Lease lease;
     private ToGuard.@Nullable Moved moved;
+    private ToGuard.@Nullable KeepImages kept;
     private boolean lapsed;
 
     /** @param history what the guard has said of its start */
@@ -357,6 +359,14 @@ public final class GuardLink implements AppGuard {
         begin(run.id(), new ToGuard.Prepare(run, imageOnly, false, false), RunListener.ofPreparation(resolved, ended));
     }
 
+    /** A guard of 0.6.1 does not know this, and gives up the images that it has used least lately. */
+    public synchronized void keepImages(List<String> digests) {
+        kept = new ToGuard.KeepImages(digests);
+        if (newestFormat() >= Format.NEWEST && !lost.isDone()) {
+            guard().send(kept);
+        }
+    }
+
     /** A preparation that only gets the digest. */
     public void lookUpTag(Run run, Consumer<ImageLookup.Found> resolved, Consumer<Optional<String>> ended) {
         begin(run.id(), new ToGuard.Prepare(run, true, false, true), RunListener.ofPreparation(resolved, ended));
@@ -592,6 +602,7 @@ public final class GuardLink implements AppGuard {
                 next.send(new ToGuard.Lapse(lapsed));
                 next.send(requireNonNull(lease));
                 tellOfMove(next);
+                Optional.ofNullable(kept).ifPresent(next::send);
             }
             return true;
         } catch (IOException e) {

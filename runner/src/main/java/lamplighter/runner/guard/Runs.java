@@ -143,6 +143,10 @@ final class Runs {
         });
     }
 
+    void keepImages(List<String> digests) {
+        kind.keepImages(digests);
+    }
+
     void lookUpTag(Run run) {
         GuardedRun live = add(run);
         if (suits(live)) {

@@ -1,6 +1,7 @@
 package lamplighter.runner.guard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
@@ -37,6 +38,9 @@ public sealed interface ToGuard {
             @Nullable Boolean imageOnly,
             @Nullable Boolean lookOnly,
             @Nullable Boolean tagOnly) implements ToGuard {}
+
+    /** The digests of the images that are to outlast others, the most wanted first. It replaces the last list. */
+    record KeepImages(List<String> digests) implements ToGuard {}
 
     /** The state API listens in the run's own network. */
     record Reached(int run) implements ToGuard {}

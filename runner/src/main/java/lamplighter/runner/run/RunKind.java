@@ -2,6 +2,7 @@ package lamplighter.runner.run;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import lamplighter.protocol.kernel.time.Scheduler;
 
@@ -63,6 +64,9 @@ public interface RunKind {
     default void prepare(LiveRun live, Runnable then) {
         then.run();
     }
+
+    /** Has the images with those digests outlast others, the first longest. It fetches nothing. */
+    default void keepImages(List<String> digests) {}
 
     /** A run has begun to serve, so work ahead for the next one no longer slows it. */
     default void startIsOver() {}

@@ -159,7 +159,7 @@ final class Handover {
     /** The slot of a box that edges cannot reach is dark already. */
     private boolean awaitsTaker(Reason reason) {
         Member taker = ownership.roster().heir(holding.slot());
-        if (!ownership.apps().needsPreparedTakers()
+        if (ownership.apps().prepareLead().isZero()
                 || isUnreachable()
                 || taker == null
                 || taker.number() == ownership.self().number()) {

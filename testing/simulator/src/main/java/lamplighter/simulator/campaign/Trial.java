@@ -131,6 +131,9 @@ public final class Trial {
         var jobs = new JobsHold(fleet, history);
         jobs.install();
         fleet.setWorkload(someWorkload());
+        if (fetchesTakeTime() || fleet.spec().hostnames() % 2 == 0) {
+            fleet.waitForTakers();
+        }
         // With small pages, a few apps make the catalog compact and split as millions would.
         fleet.makeCluster(
                 fleet.spec().hostnames() < 1000 && fleet.spec().boxes() % 2 == 0 ? 8 : CatalogHead.USUAL_PAGE_SIZE);
@@ -186,7 +189,7 @@ public final class Trial {
         } else if (random.chance(0.25)) {
             schedule.plan(List.of(JobFault.values()), random.between(1, 4));
         }
-        if (!fleet.costOf(SimulatedFleet.hostname(0)).fetch().isZero()) {
+        if (fetchesTakeTime()) {
             schedule.plan(List.of(RegistryFault.values()), random.between(0, 6));
         }
         fleet.runFor(FAULTY_PERIOD);
@@ -237,6 +240,10 @@ public final class Trial {
                 },
                 box -> new BoxSize(draws.between(1, 4), BOX_MEBIBYTES * draws.between(1, 2), labels.apply(box)),
                 Workload.FREE.idleTimeout());
+    }
+
+    private boolean fetchesTakeTime() {
+        return fleet.costOf(SimulatedFleet.hostname(0)).fetch().isPositive();
     }
 
     /** What it takes to fetch and start every app in turn, and for those that fill the memory to fall asleep again. */

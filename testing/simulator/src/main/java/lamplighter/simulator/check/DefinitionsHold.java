@@ -97,6 +97,11 @@ final class DefinitionsHold extends Checker {
     }
 
     @Override
+    public void couldNotFetch(AppRef app, Definition version) {
+        neverReady.computeIfAbsent(app.id(), _ -> new ArrayList<>()).add(version);
+    }
+
+    @Override
     public void catalogWritten(Uplink writer, Map<String, List<Row>> before) {
         before.forEach((name, rows) -> {
             AppRow was = AppRow.among(rows);

@@ -56,7 +56,8 @@ final class TakersAreReady extends Checker {
         AppRow row = history.catalog().app(app.id());
         Binding binding = history.binding(tenure.slot());
         // An order may stop an app for a reason of its own.
-        if (binding == null
+        if (fleet.prepareLead().isZero()
+                || binding == null
                 || !binding.orders().isEmpty()
                 || move == null
                 || row == null

@@ -119,7 +119,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         var host = new AppHost(
                 this,
                 new StartQueue(machine.hardware(), traffic),
-                areReal() ? new Preparer(null, images, Preparer.DEFAULT_LEAD, traffic, unlogged) : null,
+                areReal() ? new Preparer(null, images, machine.fleet.prepareLead(), traffic, unlogged) : null,
                 usual.start(),
                 AppHost.DEFAULT_HANG_TIMEOUT,
                 traffic,
@@ -305,6 +305,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         Registry registry = machine.fleet.registry();
         traffic.after(registry.timeFor(machine.fleet.costOf(app.name())), () -> {
             if (registry.isAway()) {
+                machine.fleet.observer().couldNotFetch(app, definition);
                 failure.accept(Optional.of("the registry does not answer"));
                 return;
             }

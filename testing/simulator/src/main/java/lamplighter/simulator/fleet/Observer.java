@@ -6,6 +6,7 @@ import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.ToBox;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public interface Observer {
 
     /** The box expects to take the app over. */
     default void noticed(Agent agent, String app) {}
+
+    /** A box has failed to fetch that version's image, since the registry is away. */
+    default void couldNotFetch(AppRef app, Definition version) {}
 
     default void jobSucceeded(RunTenure run) {}
 

@@ -7,6 +7,7 @@ import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.ToBox;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,13 @@ final class Observers implements Observer {
     public void noticed(Agent agent, String app) {
         for (Observer observer : all) {
             observer.noticed(agent, app);
+        }
+    }
+
+    @Override
+    public void couldNotFetch(AppRef app, Definition version) {
+        for (Observer observer : all) {
+            observer.couldNotFetch(app, version);
         }
     }
 

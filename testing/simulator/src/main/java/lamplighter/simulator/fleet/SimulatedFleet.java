@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import lamplighter.apps.Preparer;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Decoder;
 import lamplighter.protocol.state.catalog.CatalogHead;
@@ -27,6 +28,7 @@ public final class SimulatedFleet {
     private final FleetSpec spec;
     private final VirtualStore store;
     private final Registry registry;
+    private Duration prepareLead = Duration.ZERO;
     private final Operator operator = new Operator(this);
     private final Observers observers = new Observers();
     private final List<BoxMachine> boxes = new ArrayList<>();
@@ -190,6 +192,15 @@ public final class SimulatedFleet {
     }
 
     /** Before any box is added. */
+    /** For the boxes that start from now on. Otherwise their slots wait for no taker. */
+    public void waitForTakers() {
+        prepareLead = Preparer.DEFAULT_LEAD;
+    }
+
+    public Duration prepareLead() {
+        return prepareLead;
+    }
+
     public void setWorkload(Workload chosen) {
         workload = chosen;
     }

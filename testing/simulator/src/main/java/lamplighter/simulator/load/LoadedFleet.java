@@ -30,6 +30,7 @@ public record LoadedFleet(SimulatedFleet fleet, BucketHistory history, Traffic t
         var fleet =
                 new SimulatedFleet(world, FleetSpec.of(load.boxes(), 3, load.apps(), load.slots(), settings, Set.of()));
         Map<String, AppCost> costs = drawCosts(world.forkRandom(), load);
+        fleet.waitForTakers();
         fleet.setWorkload(new Workload(
                 app -> costs.getOrDefault(app, AppCost.FREE),
                 _ -> new BoxSize(load.cores(), load.mebibytes()),

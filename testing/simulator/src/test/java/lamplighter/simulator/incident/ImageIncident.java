@@ -29,6 +29,7 @@ abstract class ImageIncident extends Incident {
         build(FleetSpec.of(boxes, 2, apps, slots, settings, Set.of()));
         var cost = new AppCost(16, seconds(0.2), ZERO, ZERO, seconds(2));
         fleet.setWorkload(new Workload(_ -> cost, _ -> new BoxSize(1, 1000), FOR_GOOD));
+        fleet.waitForTakers();
         fleet.open();
         runFor(20);
         IntStream.range(0, apps)
