@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
@@ -34,7 +35,6 @@ import lamplighter.simulator.store.ObjectTable;
 import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.simulator.store.Uplink;
-import lamplighter.volume.VolumeId;
 import org.jspecify.annotations.Nullable;
 
 /** The truth that checkers judge by: what the bucket holds, followed write by write. It asks no node for its opinion. */
@@ -245,7 +245,7 @@ public final class BucketHistory implements ObjectTable.Watcher, Observer {
         byte[] body = after == null ? new byte[0] : after.body();
         if (key.startsWith(Beat.PREFIX) && Beat.decode(body).isEmpty()) {
             beatLost(key);
-        } else if (!key.startsWith(StatePage.PREFIX) && !VolumeId.isHeadKey(key)) {
+        } else if (!key.startsWith(StatePage.PREFIX) && !key.startsWith(AppVolume.KEYS)) {
             damaged = true;
         }
         if (key.startsWith(Beat.PREFIX)) {
