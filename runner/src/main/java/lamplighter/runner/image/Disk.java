@@ -49,7 +49,7 @@ record Disk(Path folder, Tool tool) {
     }
 
     private Counts counts() throws IOException {
-        return Counts.of(Files.exists(folder) ? folder : folder.getParent());
+        return Counts.of(Files.exists(folder) ? folder : folder.resolveSibling("."));
     }
 
     /** Makes it if need be, since an operator may delete all the images. They hold strangers' set-user-id programs and device files. */

@@ -105,10 +105,10 @@ class RegistrySettingsTest {
                         .resolve("mirror.conf"),
                 """
                 [[registry]]
-                prefix = "docker.io/library"
-                location = "%s/origin"
+                prefix = "%1$s/team"
+                location = "%1$s/origin"
                 [[registry.mirror]]
-                location = "%s/cache"
+                location = "%2$s/cache"
                 [[registry]]
                 location = "%1$s/banned"
                 blocked = true
@@ -121,7 +121,7 @@ class RegistrySettingsTest {
             }
         };
 
-        obtain(fetcher, ImageRef.parse("shop:app"), WANTED);
+        obtain(fetcher, registry.ref("team/shop", "app"), WANTED);
 
         assertThat(other.requestsFor("/v2/cache/shop/manifests/app")).hasSize(1);
         assertThat(registry.requests)
