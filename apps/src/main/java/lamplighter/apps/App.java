@@ -181,7 +181,7 @@ final class App {
      * @param hasRequests even ones that are held
      */
     void tend(boolean hasRequests) {
-        volume.tend();
+        volume.tend(versions.settled());
         if (!isAwake()) {
             if (!outcomes.isPausingUnasked()) {
                 wantIfAlwaysOn();

@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import java.time.Duration;
 import java.util.Optional;
+import lamplighter.protocol.state.beat.VolumeUse;
 
 /** Hears what happens to a box's apps, for its log and its metrics. */
 public interface AppEvents {
@@ -42,6 +43,9 @@ public interface AppEvents {
 
     /** Unasked. */
     default void volumeEnded(String app, String why) {}
+
+    /** @param saves since the last time */
+    default void surveyedVolumes(VolumeUse use, long saves) {}
 
     default void slotHandedOver() {}
 

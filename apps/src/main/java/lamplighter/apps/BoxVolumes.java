@@ -35,6 +35,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
 
     private record Expected(Notice notice, LoadedVolume volume) {}
 
+    final VolumeSurvey survey;
     private final BoxContext box;
     private final Scheduler traffic;
     private final AppEvents events;
@@ -45,6 +46,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         this.box = box;
         traffic = host.traffic();
         events = host.events();
+        survey = new VolumeSurvey(events);
     }
 
     /** Why an app of that definition cannot have its folders here, or null. */

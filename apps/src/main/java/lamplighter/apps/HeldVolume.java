@@ -10,6 +10,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.volume.Retention;
 import org.jspecify.annotations.Nullable;
 
@@ -200,8 +201,13 @@ final class HeldVolume implements LoadedVolume.Holder {
         return awaitsVerdict;
     }
 
-    /** About once a second, while it has a run. */
-    void tend() {
+    /** About once a second. */
+    void tend(Definition version) {
+        if (loaded != null && loaded.isOpen()) {
+            volumes.survey.add(
+                    VolumeUse.of(tenure.app().name(), loaded.bytes(), version.volumeBytes(), trouble() != null),
+                    loaded.takeSaves());
+        }
         if (isInUse && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
             measuredAt = traffic.now();
             loaded.measure();

@@ -228,7 +228,8 @@ public final class HostedApps implements Apps {
         appsBySlot.values().forEach(slotApps -> slotApps.survey(all::add, asleep::add));
         Cost limits =
                 Cost.of(host.starts().capacity(), mostRequests, host.starter().mostAwake());
-        usage = Usage.of(all, limits, (int) Math.round(refused.at(traffic.now())));
+        usage = Usage.of(all, limits, (int) Math.round(refused.at(traffic.now())))
+                .with(box.volumes.survey.finish(traffic.now()));
         all.addAll(asleep);
         surveyedAt = traffic.now();
         load = AppLoad.worthListing(all);

@@ -62,8 +62,11 @@ public interface Keeper {
 
         void edited(String snapshot);
 
-        /** @param memoryBytes what its tree of files takes in the keeper */
-        void measured(long memoryBytes);
+        /**
+         * @param bytes what counts against its quota
+         * @param memoryBytes what its tree of files takes in the keeper
+         */
+        void measured(long bytes, long memoryBytes);
 
         /** The last word. */
         void ended(Cause cause, String reason);

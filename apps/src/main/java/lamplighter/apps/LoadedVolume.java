@@ -99,6 +99,8 @@ public final class LoadedVolume {
     private LocalTick askedAt = LocalTick.LONG_AGO;
     private @Nullable LocalTick unsavedSince;
     private long memoryBytes;
+    private long bytes;
+    private long uncountedSaves;
 
     private LoadedVolume(Scheduler traffic, AppVolume volume, Function<Keeper.Listener, Keeper.Volume> source) {
         this.traffic = traffic;
@@ -164,6 +166,18 @@ public final class LoadedVolume {
     /** What its tree of files took when it was last measured. */
     public long memoryBytes() {
         return memoryBytes;
+    }
+
+    /** What its files held when it was last measured. */
+    long bytes() {
+        return bytes;
+    }
+
+    /** How many heads it has had since this was last asked. */
+    long takeSaves() {
+        long saves = uncountedSaves;
+        uncountedSaves = 0;
+        return saves;
     }
 
     // The gate.
@@ -327,6 +341,7 @@ public final class LoadedVolume {
 
         @Override
         public void saved(long mark) {
+            uncountedSaves += mark > volume.mark() ? 1 : 0;
             volume = volume.savedUpTo(mark);
             unsavedSince = isSaved(wanted) ? null : traffic.now();
             review();
@@ -352,8 +367,9 @@ public final class LoadedVolume {
         }
 
         @Override
-        public void measured(long bytes) {
-            memoryBytes = bytes;
+        public void measured(long held, long memory) {
+            bytes = held;
+            memoryBytes = memory;
         }
 
         @Override

@@ -19,6 +19,7 @@ final class TestKeeper implements Keeper {
     final List<String> requests = new ArrayList<>();
     final Map<String, Long> marks = new HashMap<>();
     boolean isAway;
+    long bytes;
     long memoryBytes;
 
     private final Scheduler clock;
@@ -128,7 +129,7 @@ final class TestKeeper implements Keeper {
 
         @Override
         public void measure() {
-            clock.execute(() -> listener.measured(memoryBytes));
+            clock.execute(() -> listener.measured(bytes, memoryBytes));
         }
 
         @Override

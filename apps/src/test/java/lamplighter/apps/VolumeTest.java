@@ -17,6 +17,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.beat.VolumeUse;
 import org.junit.jupiter.api.Test;
 
 /** What one box does with its apps' volumes. */
@@ -370,6 +371,23 @@ class VolumeTest {
         box.apps.deploy(shop, definition(3, "volume", "/data"), failure::complete);
         box.pass(30);
         assertThat(failure.getNow(Optional.empty())).isPresent();
+    }
+
+    @Test
+    void itsBeatTellsOfSizesSavesAndTrouble() {
+        keeper.bytes = 950L << 20;
+        wake(shop);
+        files().write();
+        get();
+        box.pass(2);
+        assertThat(box.apps.usage().volumes()).isEqualTo(new VolumeUse(1, 950L << 20, 2, 0, 1, List.of("shop")));
+
+        keeper.bytes = 1;
+        keeper.isAway = true;
+        files().write();
+        get();
+        box.pass(15);
+        assertThat(box.apps.usage().volumes().saving(0)).isEqualTo(new VolumeUse(1, 1, 0, 1, 0, List.of()));
     }
 
     @Test

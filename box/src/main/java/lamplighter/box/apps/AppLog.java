@@ -6,6 +6,7 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.time.Duration;
 import java.util.Optional;
 import lamplighter.apps.AppEvents;
+import lamplighter.protocol.state.beat.VolumeUse;
 
 /**
  * Logs and counts what happens to a box's apps.
@@ -46,7 +47,13 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     }
 
     @Override
+    public void surveyedVolumes(VolumeUse use, long saves) {
+        metrics.surveyed(use, saves);
+    }
+
+    @Override
     public void volumeEnded(String app, String why) {
+        metrics.volumeEnded();
         LOG.log(WARNING, () -> "app " + app + " cannot go on with its volume: " + why);
     }
 

@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Locale;
 import lamplighter.node.Meters;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.transport.http.AnswerCounter;
 
 /** What happens to a box's requests and apps. */
@@ -22,6 +23,9 @@ public final class AppMetrics {
     private final Counter displaced;
     private final Counter moves;
     private final Counter commits;
+    private final Counter volumeSaves;
+    private final Counter volumeFailures;
+    private volatile VolumeUse volumes = VolumeUse.NONE;
 
     public AppMetrics(PrometheusRegistry registry) {
         var meters = new Meters(registry, "lamplighter_");
@@ -35,6 +39,14 @@ public final class AppMetrics {
         displaced = meters.counter("apps_displaced", "Apps that were put to sleep to make room.");
         moves = meters.counter("moves", "Slots that left this box: handed over, or lost.", "kind");
         commits = meters.counter("commits", "Commits through the state API.", "outcome");
+        volumeSaves = meters.counter("volume_saves", "Saves and openings of volumes.");
+        volumeFailures =
+                meters.counter("volume_failures", "Volumes that were found lost or overtaken, or whose keeper failed.");
+        meters.gauge("volumes_open", "Volumes that this box has open.", () -> volumes.open());
+        meters.gauge("volume_bytes", "What the open volumes hold.", () -> volumes.bytes());
+        meters.gauge("volumes_stuck", "Volumes for whose save a reply has waited 10 s.", () -> volumes.stuck());
+        meters.gauge(
+                "volumes_nearly_full", "Open volumes that have used 90% of their quota.", () -> volumes.nearlyFull());
         inFlight = Gauge.builder()
                 .name("lamplighter_requests_in_flight")
                 .help("Admitted requests and streams that have not ended.")
@@ -73,6 +85,15 @@ public final class AppMetrics {
 
     void hung() {
         hangs.inc();
+    }
+
+    void surveyed(VolumeUse use, long saves) {
+        volumes = use;
+        volumeSaves.inc(saves);
+    }
+
+    void volumeEnded() {
+        volumeFailures.inc();
     }
 
     void handedOver() {

@@ -16,6 +16,7 @@ import lamplighter.operator.status.BoxReport;
 import lamplighter.operator.status.Status;
 import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.state.app.Resources;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.warden.placement.Headroom;
@@ -59,6 +60,24 @@ public final class StatusCommand extends ReportingCommand {
                         Quantities.format(roster.timings().lease())
                                 + (roster.settings().witness() ? ", witnessed" : ""))
                 .row("Epoch", roster.epoch());
+        VolumeUse volumes = status.volumes();
+        if (volumes.open() > 0) {
+            summary.row(
+                    "Volumes",
+                    "%s open, with %s; %s a minute"
+                            .formatted(
+                                    Words.number(volumes.open()),
+                                    Words.size(volumes.bytes()),
+                                    Words.count(volumes.savesPerMinute(), "save")));
+        }
+        if (volumes.nearlyFull() > 0) {
+            summary.row(
+                    "Nearly full",
+                    "%s, such as that of %s; raise volume-size"
+                            .formatted(
+                                    Words.count(volumes.nearlyFull(), "volume"),
+                                    String.join(", ", volumes.examples())));
+        }
         roster.departures().reversed().stream()
                 .limit(DEPARTURES_SHOWN)
                 .forEach(gone -> summary.row(

@@ -25,6 +25,7 @@ class VolumeCareIT {
     private Path layout;
     private Cluster cluster;
     private Daemon edge;
+    private Daemon box;
 
     @BeforeAll
     void startFleet(@TempDir Path folder) {
@@ -37,7 +38,7 @@ class VolumeCareIT {
                 "set",
                 "secret-key=" + cluster.ok("secrets", "keygen", key).strip());
         edge = cluster.edge("e");
-        cluster.box("a", "--app-runtime=runc", "--app-image-dir=" + layout, "--secret-key-file=" + key);
+        box = cluster.box("a", "--app-runtime=runc", "--app-image-dir=" + layout, "--secret-key-file=" + key);
         cluster.awaitSettled(1);
     }
 
@@ -52,6 +53,13 @@ class VolumeCareIT {
         var clients = new NoteWriters(edge, "busy.example").start();
         String snapshot = cluster.ok("volumes", "snapshot", "busy").strip();
         clients.awaitMore();
+        await().atMost(Cluster.PATIENCE).untilAsserted(() -> {
+            assertThat(cluster.run("status").out())
+                    .containsPattern("Volumes +[1-9] open, with [1-9].*; [1-9][0-9,]* saves a minute");
+            assertThat(box.admin("/metrics").body())
+                    .containsPattern("\nlamplighter_volume_saves_total [1-9]")
+                    .containsPattern("\nlamplighter_volume_bytes [1-9]");
+        });
         clients.close();
         add("busy", "note-before-the-deploy");
         cluster.ok("apps", "deploy", "busy", "env.EDITION=2");

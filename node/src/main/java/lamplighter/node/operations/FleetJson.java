@@ -37,6 +37,7 @@ public final class FleetJson {
                 .put("epoch", roster.epoch())
                 .put("etag", roster.choicesTag())
                 .put("lease_ms", roster.timings().lease().toMillis());
+        json.set("volumes", VolumeJson.of(status.volumes()));
         BoxReport.tally(status.boxes(), BoxReport::state).forEach(json.putObject("states")::put);
         BoxReport.tally(status.beating(), box -> box.profile().version()).forEach(json.putObject("versions")::put);
         BoxReport.tally(status.beating(), box -> box.profile().pool()).forEach(json.putObject("pools")::put);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import java.util.Optional;
 import lamplighter.operator.volumes.VolumeReport;
+import lamplighter.protocol.state.beat.VolumeUse;
 import org.jspecify.annotations.Nullable;
 
 /** What is said of volumes. */
@@ -28,6 +29,18 @@ public final class VolumeJson {
                         .addObject()
                         .put("id", one.id())
                         .put("at", one.at().toString()));
+        return json;
+    }
+
+    static ObjectNode of(VolumeUse use) {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("open", use.open())
+                .put("bytes", use.bytes())
+                .put("saves_per_minute", use.savesPerMinute())
+                .put("stuck", use.stuck())
+                .put("nearly_full", use.nearlyFull());
+        use.examples().forEach(json.putArray("nearly_full_examples")::add);
         return json;
     }
 

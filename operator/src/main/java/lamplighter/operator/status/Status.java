@@ -22,6 +22,7 @@ import lamplighter.operator.Session;
 import lamplighter.operator.recovery.LostApps;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
@@ -239,5 +240,13 @@ public record Status(
                 .filter(entry -> !entry.getValue().isMoving(entry.getKey().app().offset() > 0, now))
                 .map(entry -> new Listing.Entry(entry.getKey().host(), entry.getValue()))
                 .toList();
+    }
+
+    /** Those that the boxes have open. The others sleep in the bucket, and are not read. */
+    public VolumeUse volumes() {
+        return beating().stream()
+                .flatMap(box -> Stream.ofNullable(
+                        requireNonNull(box.beat()).load().usage().volumes()))
+                .reduce(VolumeUse.NONE, VolumeUse::plus);
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a box's apps take of it. Placement counts on this.
@@ -19,8 +20,18 @@ public record Usage(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<SlotLoad> slots,
 
-        int refused) {
+        int refused,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VolumeUse volumes) {
     public static final Usage NONE = new Usage(Cost.NONE, List.of(), 0);
+
+    /** With no volume open. */
+    public Usage(Cost limits, List<SlotLoad> slots, int refused) {
+        this(limits, slots, refused, null);
+    }
+
+    public Usage with(VolumeUse use) {
+        return new Usage(limits, slots, refused, use.open() == 0 ? null : use);
+    }
 
     /** @param apps all that are awake or wait to be, listed in the beat or not */
     public static Usage of(List<AppLoad> apps, Cost limits, int refused) {

@@ -201,7 +201,7 @@ public final class ModelKeeper implements Keeper {
 
         @Override
         public void measure() {
-            order(() -> tell(listener -> listener.measured(0)));
+            order(() -> tell(listener -> listener.measured(0, 0)));
         }
 
         @Override

@@ -1,0 +1,31 @@
+package lamplighter.apps;
+
+import java.time.Duration;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.beat.VolumeUse;
+
+/** Sums up a box's open volumes at each survey of its apps, for its beat and its metrics. */
+final class VolumeSurvey {
+    private final AppEvents events;
+    private final RecentCount lastMinute = new RecentCount(Duration.ofMinutes(1));
+    private VolumeUse sum = VolumeUse.NONE;
+    private long saves;
+
+    VolumeSurvey(AppEvents events) {
+        this.events = events;
+    }
+
+    void add(VolumeUse one, long newSaves) {
+        sum = sum.plus(one);
+        saves += newSaves;
+    }
+
+    VolumeUse finish(LocalTick now) {
+        lastMinute.add(saves, now);
+        VolumeUse use = sum.saving((int) Math.round(lastMinute.at(now)));
+        events.surveyedVolumes(use, saves);
+        sum = VolumeUse.NONE;
+        saves = 0;
+        return use;
+    }
+}
