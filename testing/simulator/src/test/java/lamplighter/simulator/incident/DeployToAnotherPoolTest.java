@@ -2,7 +2,6 @@ package lamplighter.simulator.incident;
 
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.Iterables;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.Set;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
+import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.BoxSize;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
@@ -34,14 +34,49 @@ class DeployToAnotherPoolTest extends Incident {
                 .containsExactly("v1:GOOD");
     }
 
-    /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
     @Test
     void aVisitorIsServedDuringTheFetch() {
         beginToFetch();
 
-        Answer answer = get();
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
 
-        assertSoftly(bug -> bug.assertThat(answer).isInstanceOf(Answer.Served.class));
+    @Test
+    void theDeployOutlivesItsCommand() {
+        beginToFetch().kill();
+
+        runFor(60);
+
+        assertThat(owner().pool()).isEqualTo("cloud-a");
+        assertThat(history.versionsOf(shopsApp()).current().image()).contains("v2:GOOD");
+    }
+
+    @Test
+    void andIsMadeAgainIfItsBoxDiesJustAfterTheMove() {
+        Command deploy = beginToFetch();
+        BoxMachine from = owner();
+
+        runUntil(() -> owner() != from);
+        from.powerOff();
+        assertThat(shop().ordersDeployOf(shopsApp().id())).isFalse();
+
+        assertThat(fleet.runUntil(deploy::isOver, seconds(600))).isTrue();
+        complete(deploy);
+        assertThat(history.versionsOf(shopsApp()).current().image()).contains("v2:GOOD");
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void ifItDoesNotStartThereTheAppReturnsToTheBoxThatHasItsImage() {
+        serveTheFirstVersion();
+        BoxMachine from = owner();
+
+        Command deploy = deploy(Map.of("image", "v2:CRASHES", "pools", "cloud-a"));
+        assertThat(fleet.runUntil(deploy::isOver, seconds(600))).isTrue();
+
+        assertThat(deploy.succeeded()).isFalse();
+        assertThat(owner()).isEqualTo(from);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
     @Test
@@ -53,8 +88,7 @@ class DeployToAnotherPoolTest extends Incident {
         assertThat(fleet.runUntil(deploy::isOver, seconds(600))).isTrue();
         assertThat(deploy.succeeded()).isFalse();
 
-        var awake = owner().agent().apps().awake();
-        assertSoftly(bug -> bug.assertThat(awake).containsExactly(run));
+        assertThat(owner().agent().apps().awake()).containsExactly(run);
     }
 
     private void serveTheFirstVersion() {

@@ -78,8 +78,11 @@ class PreparedTakersTest extends ImageIncident {
         BoxMachine owner = openAlone(3, 3);
         join(() -> fleet.registry().goAway(seconds(400)));
 
-        fleet.operator().drain(owner.name());
+        Command drain = fleet.operator().drain(owner.name());
         runFor(380);
+        assertThat(drain.wasRefusedWith("its apps serve on, waiting for box box-1 to prepare app"))
+                .isTrue();
+        assertThat(drain.wasRefusedWith("the registry does not answer")).isTrue();
         assertThat(runsOn(owner)).hasSize(3);
         runUntil(() -> runsOn(owner).isEmpty());
 
