@@ -47,5 +47,5 @@ One death in any fleet, and a lost site in a fleet of 30, are under the threshol
 
 ## Not built
 
-- **A planned move that waits for its taker's preparation.** Boxes do not talk, so the taker would have to say so in its beat, and the giver poll that. It still waits for `--prepare-lead`.
+- **A planned move that waits for its taker's preparation.** [0.7.0 has that](prepared-heirs.md).
 - **Carrying the list into a successor's beat.** An agent that is back before its heirs have read its sealed beat replaces it, and those apps wait for a visitor.

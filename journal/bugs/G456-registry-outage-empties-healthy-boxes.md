@@ -1,4 +1,4 @@
-# G456: a registry's outage had healthy boxes emptied (partly open)
+# G456: a registry's outage had healthy boxes emptied
 
 **Found by** an independent test of the clients, with real processes (`registry-outage-empties-healthy-boxes`). 0.6.0 has it too.
 
@@ -10,7 +10,7 @@
 
 **Cost.** A box that alone loses its registry, or its room for images, keeps its running apps and is not called `failing`. Its other apps move one by one, as they fail.
 
-**What is left.** With four boxes the script still fails. The restarted box was called `failing` before any app had started on it, and its six apps stayed dark for the outage, with their images on its disk.
-Two other apps got a few 503s, probably as balancing tried them there. Nothing was built: no warden knows which box has which image. `norIsOneThatHasJustRestarted` is expected to fail.
+**The rest, in 0.7.0.** With four boxes, the restarted one was called `failing` before any app had started on it, and its six apps stayed dark with their images on its disk. Balancing also tried
+two other apps there. Now no box is emptied for a fetch, a restart hands the apps to [heirs that have their images](../prepared-heirs.md), and balancing is called off if the taker cannot fetch.
 
-**Test.** `BalancerTest.aBoxThatRunsAppsIsNotEmptiedForImagesThatItCouldNotFetch`.
+**Test.** `BalancerTest.aBoxThatRunsAppsIsNotEmptiedForImagesThatItCouldNotFetch` and `norIsOneThatHasJustRestarted`, and `PreparedTakersTest.aRestartInAnOutageOfTheRegistryFailsNoRequest`.

@@ -8,6 +8,6 @@
 
 **Fix.** That part of 2e938907 is undone, in a6052980. Storing the deploy first is no small change: it lasts only while its order waits in one slot's binding, and a move interrupts it.
 
-**Cost.** G478 is open again.
+**Cost.** G478 was open again, until 0.7.0.
 
 **Test.** `DeployToAnotherPoolTest.aDeployThatIsGivenDuringTheFetchComesAfterIt`. The script is `deploy-to-another-pool-is-unseen-while-it-fetches`.

@@ -1,4 +1,4 @@
-# G553: a failed deploy leaves its app on a box without its image (open)
+# G553: a failed deploy leaves its app on a box without its image
 
 **Found by** an independent test of deploys. It is older than the fix of G478.
 
@@ -6,8 +6,8 @@
 
 **Cause.** By reading, `DefinitionChange.steerBack` restores the slot's class, but not the slot or its box.
 
-**Tried.** Nothing: it was found too late for a fix to be tested.
+**Fix.** A version that may run on the app's box is tried there, and the app changes its slot only once that has succeeded. If it had to move, the command sends it back to the box that it left.
 
-**Left to try.** Move the app back to the box that it left.
+**Cost.** It needs format 4. If the command has gone, the app returns to any box that it may use.
 
-**Test.** `DeployTest.aFailedDeployToMorePoolsLeavesTheAppOnTheBoxThatHasItsImage`, expected to fail. The script is `failed-deploy-strands-an-app-away-from-its-image`.
+**Test.** `DeployTest.aFailedDeployToMorePoolsLeavesTheAppOnTheBoxThatHasItsImage`, and `DeployToAnotherPoolTest.ifItDoesNotStartThereTheAppReturnsToTheBoxThatHasItsImage`.

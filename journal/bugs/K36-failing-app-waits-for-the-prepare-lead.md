@@ -6,6 +6,6 @@
 
 **Fix.** A slot with a failing app moves with no lead. The audit's check is as strict as it first was.
 
-**Test.** `FailingAppsTest.aSlotWithAFailingAppDoesNotWaitForItsHeirToPrepare`.
+**Test.** `PreparedTakersTest.anAppThatFailsOnItsBoxWaitsForNoTaker`.
 
-**Cost.** Other awake apps of that slot may start unprepared.
+**Cost.** Since 0.7.0 a slot that is drained waits for its healthy apps, even if it has a failing one too. An app that is moved because it fails still waits for nothing.

@@ -101,6 +101,21 @@ class PreparedTakersTest extends ImageIncident {
     }
 
     @Test
+    void aRestartInAnOutageOfTheRegistryFailsNoRequest() {
+        openWithImages(4, 24, 24, Settings.DEFAULT);
+        BoxMachine restarted = owner();
+        fleet.registry().goAway(FOR_GOOD);
+
+        restarted.terminate(() -> fleet.world().timeline().after(seconds(3), restarted::start));
+        runFor(900);
+
+        assertThat(failures).isEmpty();
+        assertThat(runsOn(restarted))
+                .as("the apps whose images it has have come back")
+                .isNotEmpty();
+    }
+
+    @Test
     void balancingIsCalledOffIfTheTakerCannotFetch() {
         openWithImages(1, 8, 8, Settings.DEFAULT);
         watchLog();

@@ -1,0 +1,48 @@
+# Heirs that are ready before they are needed
+
+## The problem
+
+A trace of container failovers in 0.6.1 showed three waits that had nothing to do with the lease.
+
+- Standbys were named after two missed beats, so an heir had 3.3 s of notice, of a lease of 7.2 s.
+- An heir began to fetch an image only then. With real images that took longer than the lease, and with the registry away the app did not come back.
+- A planned move gave its taker a fixed 3 s, and then stopped the app. With a slow registry, 30% of the requests in a restart failed.
+
+## The design
+
+**Notice** (`Alarms`). An edge tells the wardens of a box that has been silent for half a second. That, or one missed beat, names standbys for the box's awake slots.
+Only awake slots get them, since their owner surely holds them: a standby for a slot that is still being claimed would take it, and a false alarm would restart an app.
+One sign is enough only while few boxes show one, and while false alarms have been rare. Both signs together always are, which covers a lost site.
+
+**Standing heirs** (`Dealing`, `StandingHeirs`, `KeptImages`). Each owner deals its own awake slots to boxes in other pools, by the CPU that their starts take, and names them in its beat.
+A warden reads that beat before any seal in any case, and `Placement` prefers the named box unless it has no room or is in doubt. Edges carry the lists of images and the answers.
+
+**Takers** (`TakerWait`). The taker's beat says which apps it has prepared, and the owner reads that about once a second while it serves on. This goes through the bucket, so it needs no edge.
+An app that leaves a shared slot has no taker in the roster, so its mover gives the next slot an order to prepare (`TakerPreparation`).
+
+## Options that lost on paper
+
+None of these was built.
+
+| option | why not |
+|---|---|
+| Wardens name standing heirs in the roster | Each wake and sleep would be a write of the roster, and each heir would have to read its owners' beats and bindings to learn the images. For 8,192 slots, one round takes 9 minutes at the 30 requests a second that a quiet fleet has left. |
+| Every box works the heir out by rendezvous alone | It needs no message, but 30 apps thrown at 20 heirs give some heir four, and an heir has one core. Nobody could refuse for want of disk either. |
+| Edges carry a taker's word too | A move would then depend on an edge, and wardens would not see that a taker has failed. |
+| An alarm at the edge's first suspicion, after 0.2 s | It would gain 0.3 s of notice, and every pause of a busy box would start containers on twenty others. |
+| A deploy's order comes to the new slot with the app's state | The app's offset is raised only after it has arrived, so the trial would run at a lower generation than the last run. |
+
+## What went wrong
+
+- **Called-off standbys were not told.** Edges hinted only at boxes that a new roster named, so a false alarm's heirs went on until their next poll.
+- **A move went ahead just after an upgrade in place.** The new agent had yet to list its awake apps, and so waited for none. The simulator's new checker found it.
+- **A declined `apps move` restarted its app.** A warden took the move back before the order was answered, the taker's failure was forgotten, and the owner handed the slot to itself.
+- **An app whose next version had no image could not be drained,** though its fallback would have served. A taker now fetches that one instead.
+- **The two scripts that showed the slow moves pass for another reason.** Their registry turns slow only after the standing heir has fetched. `PreparedHeirsIT` stops the registry before the heir joins.
+
+## Left open
+
+- An app that leaves a shared slot still waits for several writes of the catalog, which took 5 s in one simulated move.
+- Splitting slots moves apps without preparing them.
+- An app with the box's own `--app-image` has no standing heir, since no version names its build.
+- A standing heir keeps no copy of the binding. Its owner's note has the slots, so that needs no new message.
