@@ -109,3 +109,10 @@ A download also hangs up while a more urgent one receives more than 320 KiB a se
 - **A fetch that had been overtaken cleaned up before it let go,** at the lowest CPU weight. It now leaves that until its turn is over.
 - **Refusing a standing fetch after unpacking** left its layers on the disk, beyond the share. The share is now checked before the download, by compressed sizes, and so the last image may exceed it.
 - **0.6.1 would have run a new image without its layers** after a rollback. New images bear a mark that it does not know, so it removes them and fetches its own.
+
+## Upgrades, and what is left
+
+A box of 0.6.1 fetched an image, and was restarted on this release with its registry refusing every pull. It served the app, and asked for nothing. It then fetched a second image,
+and 0.6.1 served both apps from the same folder again, after fetching them anew.
+
+The limit of 16 GiB counts bytes alone. An image of millions of empty files can therefore evict every unused image before it is refused for a full disk. It takes no layer that is in use.
