@@ -52,9 +52,17 @@ class ClientTest(unittest.TestCase):
             time.sleep(3)
             self.assertEqual(self.puts, [])
         self.until(lambda: "beats/box-1" in self.puts)
-        with self.box.cut_from_bucket(only_replies=True):  # One more lands. The box never learns its tag.
+        self.until(self.a_beat_lands_while_replies_are_held)
+
+    def a_beat_lands_while_replies_are_held(self) -> bool:
+        """False if the cut caught the reply to the beat before, since the box then lacks the tag for another."""
+        self.puts.clear()
+        self.until(lambda: "beats/box-1" in self.puts)
+        time.sleep(0.3)
+        with self.box.cut_from_bucket(only_replies=True):
             self.puts.clear()
-            self.until(lambda: "beats/box-1" in self.puts)
+            time.sleep(3)
+            return "beats/box-1" in self.puts
 
     def test_signals_reach_the_part_that_they_name(self) -> None:
         """And closing ends whatever is left, frozen or not."""
