@@ -34,3 +34,26 @@ for that count only. A clean reply costs two loads from shared memory.
 
 The heir loads the volume on its notice. It opens it when its claim lands, beside the beat that tells of the claim, if the claim was made over the very binding of the notice. Otherwise
 the app may have left the slot, and the opening would end a live owner's run. A volume that was opened ahead is used only at that same generation, since any other could mean an owner in between.
+
+## Saves and the budget
+
+The keeper has its own client, so its puts would have passed no budget at all. The agent therefore asks for each save in a commit's turn, and the volume that was saved longest ago goes
+first. That alone was not enough. Commits borrow whatever is idle until a call is throttled, and the agent heard only of its own calls, which are mostly beats. The keeper now reports its throttles too.
+
+In the simulator, 100 boxes had 800 apps, whose clients offered 5,000 writes a second to a bucket that takes 3,000 requests. Three boxes died in turn, each just after a beat (`StormOfSavesTest`).
+
+| | rebinds, s | writes confirmed a second | lapses |
+|---|---|---|---|
+| A tenth of the writes | 7.68, 7.72, 7.66 | | 0 |
+| Turns alone | 9.36, 8.22, 9.28 | 4,927 | 0 |
+| Turns, and the keeper's throttles | 7.56, 7.60, 8.00 | 4,950 | 0 |
+
+Nearly every write is still confirmed, since the longer a save waits, the more writes share it. The keeper's uploads, openings and unasked saves take no turn.
+
+## What the tests found
+
+- The simulator found an app that started on a forbidden box, in 1 of 300 seeds. Its constraint had changed during the opening, and only a queued app was barred for that.
+- Every deploy must learn its image's folders, and the first version asked the registry what the tag named now. That was the wrong build, and made a change of one variable depend on the registry.
+  A version that has its digest now asks the box's own copy.
+- A deploy just after `cluster upgrade` was refused, since the owner's roster was older than the command's. The owner now reads the roster before it refuses.
+- The checker's first complaints were its own mistake. It took a write for unsaved if its writer had never heard of the save, though the heir had read it from the bucket.

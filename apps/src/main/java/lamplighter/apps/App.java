@@ -251,8 +251,7 @@ final class App {
                 if (objection == null && !versions.next().folders().isEmpty()) {
                     openVolume(known);
                 } else {
-                    step(objection == null ? new Phase.Queued(known) : new Phase.Asleep());
-                    barIfObjected(objection);
+                    queue(known);
                 }
             }
             case AppTenure.State.Lost _ -> {
@@ -283,12 +282,12 @@ final class App {
                 when known.volume() != null && isUntried(known) ->
                     volume.snapshotBefore(versions.next(), opened, isTaken -> {
                         if (isTaken) {
-                            step(new Phase.Queued(known));
+                            queue(known);
                         } else {
                             stateWasRead(new AppTenure.State.Unavailable());
                         }
                     });
-                case HeldVolume.Opening.Open _ -> step(new Phase.Queued(known));
+                case HeldVolume.Opening.Open _ -> queue(known);
                 case HeldVolume.Opening.Unavailable _ -> stateWasRead(new AppTenure.State.Unavailable());
                 case HeldVolume.Opening.Lost(String why) -> {
                     callOffStart();
@@ -297,6 +296,13 @@ final class App {
                 case HeldVolume.Opening.Failed(String why) -> startFailed(() -> outcomes.foundNoVolume(why, began));
             }
         });
+    }
+
+    /** Its definition may have changed while its volume was opened. */
+    private void queue(AppTenure.State.Known known) {
+        String objection = box.objectionTo(versions.next());
+        step(objection == null ? new Phase.Queued(known) : new Phase.Asleep());
+        barIfObjected(objection);
     }
 
     /** Whether its next run is of a deploy, or of a version that was set and has yet to take over from an older one. */

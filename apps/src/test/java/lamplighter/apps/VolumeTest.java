@@ -12,6 +12,7 @@ import lamplighter.apps.AppRun.Exit;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.DeployFailure;
+import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
@@ -338,6 +339,19 @@ class VolumeTest {
         shop.storesVerdicts = true;
         box.pass(1);
         assertThat(reply).isCompletedWithValue("200 from version 2");
+    }
+
+    @Test
+    void anAppThatIsSentElsewhereDuringItsOpeningDoesNotStartHere() {
+        keeper.isAway = true;
+        wake(shop);
+        box.apps.redefine(shop, new NextRun(definition(2, "volume", "/data", "pools", "west"), null), () -> {});
+        box.pass(1);
+        keeper.isAway = false;
+        box.pass(1);
+
+        assertThat(box.runs).isEmpty();
+        assertThat(shop.answers).containsExactly("wrong-box");
     }
 
     @Test

@@ -496,9 +496,7 @@ final class Incarnation {
         /** A lease that has lapsed on late vouches is also off its beats, but only for one read of the roster. */
         @Override
         public boolean isRidingOut() {
-            return lease.isRunning()
-                    && !lease.runsOnBeats()
-                    && beatWriter.allowsUntil().isBefore(context.now());
+            return keeper.isRidingOut();
         }
 
         @Override

@@ -10,6 +10,7 @@ import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.Scope;
+import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.link.ToBox;
@@ -71,6 +72,12 @@ final class LeaseKeeper {
                 && beatWriter.allowsUntil().isBefore(context.now());
     }
 
+    /** A ride would follow, and one write that is let in now would hold up its app's replies for all of it. */
+    private boolean fearsAnOutage() {
+        return follower.roster().settings().rideOut()
+                && context.bucketHealth().isAway(BucketHealth.Access.WRITE, context.now());
+    }
+
     boolean hasLapsedFor(Duration span) {
         return lapsedAt != null && context.elapsed(lapsedAt, span);
     }
@@ -86,7 +93,7 @@ final class LeaseKeeper {
         public void extended(LocalTick until) {
             apps.leaseLasts(vouching.shortestLease(beatWriter.lease()));
             apps.leaseExtended(incarnation, until);
-            apps.setRidingOut(isRidingOut());
+            apps.setRidingOut(isRidingOut() || fearsAnOutage());
             edgeSessions.leaseChanged();
         }
 

@@ -157,7 +157,7 @@ final class Containers implements RunKind {
                 case Images.Held held when live.isEnding() -> held.release().run();
                 case Images.Held held -> {
                     live.whenGone(held.release());
-                    if (own.image() != null && held.digest() != null) {
+                    if (held.digest() != null) {
                         live.imageIs(held.digest(), held.image().volumes());
                     }
                     then.accept(held.image());

@@ -20,6 +20,16 @@ class VolumeCampaignTest {
     }
 
     @Test
+    void soDoThoseOfFleetsWhoseAppsHaveVolumes() {
+        var campaign = new Campaign(Trial.Size.FILES);
+
+        campaign.run(1, 16, Runtime.getRuntime().availableProcessors(), 5, _ -> {});
+
+        assertThat(campaign.failures().stream().map(campaign::explain)).isEmpty();
+        assertThat(campaign.neverReached()).isEmpty();
+    }
+
+    @Test
     void aSeedGivesOneTrace() {
         List<String> first = new ArrayList<>();
         List<String> second = new ArrayList<>();

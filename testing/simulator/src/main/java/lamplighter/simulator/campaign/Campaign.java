@@ -42,7 +42,7 @@ public final class Campaign {
             .toList();
 
     private static final List<Enum<?>> COUNTED_OF_FILES = Stream.<Enum<?>[]>of(
-                    KeeperFault.values(), BoxFault.values(), FilesKept.Outcome.values())
+                    KeeperFault.values(), FilesKept.Outcome.values())
             .flatMap(Stream::of)
             .toList();
     private static final List<Enum<?>> COUNTED = Stream.<Enum<?>[]>of(

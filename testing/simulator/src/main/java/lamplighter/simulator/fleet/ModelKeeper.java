@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import lamplighter.apps.Keeper;
 import lamplighter.protocol.kernel.Scope;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
@@ -89,6 +90,7 @@ public final class ModelKeeper implements Keeper {
         private lamplighter.volume.@Nullable Volume opened;
         private @Nullable Runnable endRun;
         private final List<Long> unsaved = new ArrayList<>();
+        private LocalTick throttledAt = LocalTick.LONG_AGO;
         private long latest;
         private long written;
         private long saved = -1;
@@ -180,6 +182,11 @@ public final class ModelKeeper implements Keeper {
         private void noteSaved() {
             for (; saved < requireNonNull(opened).saved(); saved++) {
                 machine.fleet.observer().fileSaved(unsaved.removeFirst());
+            }
+            LocalTick throttled = scope.context().bucketHealth().writeThrottledAt();
+            if (throttledAt.isBefore(throttled)) {
+                throttledAt = throttled;
+                tell(Listener::throttled);
             }
             long mark = opened.mark().sequence();
             tellAll(listener -> listener.saved(mark));

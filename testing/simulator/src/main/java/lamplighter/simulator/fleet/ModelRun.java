@@ -363,7 +363,8 @@ final class ModelRun implements AppRun {
     private void commit(Consumer<AppTenure.Commit> then) {
         if (!gone) {
             files.writeByChance(0.5);
-            Runnable shown = files.output(fleet.world().now());
+            // A deploy that never becomes ready may commit, and its folder then goes with it.
+            Runnable shown = startingSince == null ? files.output(fleet.world().now()) : () -> {};
             apps.commit(app, outcome -> {
                 if (outcome == AppTenure.Commit.SAVED) {
                     shown.run();

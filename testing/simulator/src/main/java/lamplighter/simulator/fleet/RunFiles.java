@@ -6,10 +6,14 @@ import lamplighter.protocol.state.app.AppRef;
 import org.jspecify.annotations.Nullable;
 
 /** What one run does with its volume, if it has one, with the checkers watching. */
-final class RunFiles {
+public final class RunFiles {
+    /** A key that makes an app write at every chance, or with {@code asked}, only for a request that is a write. */
+    public static final String WRITES = "env.WRITES";
+
     private final ModelApps apps;
     private final SimulatedFleet fleet;
     private final AppRef app;
+    private @Nullable String habit;
     private ModelKeeper.@Nullable Kept volume;
 
     RunFiles(ModelApps apps, AppRef app) {
@@ -23,6 +27,7 @@ final class RunFiles {
         if (loaded != null) {
             volume = apps.agent.keeper().withHandle(loaded.handle());
             volume.mount(endRun);
+            habit = run.definition().keys().get(WRITES);
         }
     }
 
@@ -34,7 +39,9 @@ final class RunFiles {
     }
 
     void writeByChance(double chance) {
-        if (volume != null && apps.mayRun() && apps.random.chance(chance)) {
+        if (volume != null
+                && apps.mayRun()
+                && (habit == null ? apps.random.chance(chance) : chance == 1 || !habit.equals("asked"))) {
             long number = fleet.nextCount();
             fleet.observer().fileWritten(number, volume.latestWrite());
             volume.write(number);
