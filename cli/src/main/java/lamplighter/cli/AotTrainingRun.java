@@ -6,11 +6,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import lamplighter.keeper.Rehearsal;
+import lamplighter.keeper.bucket.BucketClient;
+import lamplighter.keeper.cache.DiskCache;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.s3.Dialect;
+import lamplighter.s3.Location;
+import lamplighter.s3.StoreConfig;
 import lamplighter.store.Store;
 
 /**
@@ -19,14 +26,17 @@ import lamplighter.store.Store;
  */
 final class AotTrainingRun {
     private static final String HOSTNAME = "training.example";
+    private static final String BUCKET = "s3://training";
     private static final int LONGEST_SECONDS = 60;
 
     private final Path scratch;
+    private final URI endpoint;
     private final List<String> bucket;
 
     private AotTrainingRun(Path scratch, Store store) {
         this.scratch = scratch;
-        bucket = List.of("--bucket=s3://training", "--endpoint=" + store.endpoint());
+        endpoint = store.endpoint();
+        bucket = List.of("--bucket=" + BUCKET, "--endpoint=" + endpoint);
     }
 
     static void main(String[] arguments) throws IOException, InterruptedException {
@@ -77,8 +87,18 @@ final class AotTrainingRun {
             run(command, "--json");
         }
         Main.run("--help");
+        rehearseKeeper();
         // Its input is empty, which it takes for an agent that died before it had joined.
         run("guard --name=other");
+    }
+
+    private void rehearseKeeper() throws InterruptedException {
+        var config = StoreConfig.of(Location.parse(BUCKET), endpoint, Dialect.PLAIN, System.getenv());
+        try (var client = new BucketClient(config, (_, _) -> {})) {
+            Rehearsal.run(client, new DiskCache(scratch.resolve("volume-cache"), 0));
+        } catch (IOException _) {
+            // Only root can mount. The code up to there is cached.
+        }
     }
 
     private String box(String name, int admin) throws IOException {

@@ -55,11 +55,21 @@ public final class KeeperCommand implements Callable<Integer> {
         Events events = (_, message) -> LOG.log(Level.INFO, message);
         var pipe = new MessagePipe<FromKeeper>(0, 1);
         try (var client = new BucketClient(bucket.config(), events)) {
-            var keeper = new Keeper(client, openCache(), Runtime.getRuntime().maxMemory(), pipe::send);
+            DiskCache objects = openCache();
+            var keeper = new Keeper(client, objects, Runtime.getRuntime().maxMemory(), pipe::send);
             pipe.open(ToKeeper.class, keeper::obey);
+            Thread.ofPlatform().daemon().name("rehearsal").start(() -> rehearse(client, objects));
             pipe.broken().join();
         }
         return 0;
+    }
+
+    private static void rehearse(BucketClient client, DiskCache objects) {
+        try {
+            Rehearsal.run(client, objects);
+        } catch (IOException | InterruptedException e) {
+            LOG.log(Level.WARNING, "this box cannot mount volumes: " + e.getMessage());
+        }
     }
 
     private DiskCache openCache() throws IOException {

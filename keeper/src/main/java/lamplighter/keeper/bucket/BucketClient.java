@@ -65,7 +65,7 @@ public final class BucketClient implements Buckets, AutoCloseable {
 
     /** The volume gets a fair share of the transfers. */
     @Override
-    public Context context(@Nullable String bucket, Scheduler scheduler, Runnable throttled) {
+    public synchronized Context context(@Nullable String bucket, Scheduler scheduler, Runnable throttled) {
         StoreConfig config = bucket == null ? own : at(bucket, own.bucket().endpoint());
         Lanes its = lanes.computeIfAbsent(
                 config.bucket(), _ -> new Lanes(new Lane(headsLoop, config), new Lane(transfersLoop, config)));
@@ -73,7 +73,7 @@ public final class BucketClient implements Buckets, AutoCloseable {
     }
 
     @Override
-    public void moveTo(String bucket, @Nullable String endpoint) {
+    public synchronized void moveTo(String bucket, @Nullable String endpoint) {
         own = at(bucket, endpoint);
     }
 

@@ -4,7 +4,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/** Where volumes are stored. It is called from one thread at a time. */
+/** Where volumes are stored. Any thread may call. */
 public interface Buckets {
     /**
      * For one volume, whose replies come on that scheduler.

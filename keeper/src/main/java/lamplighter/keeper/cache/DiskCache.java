@@ -64,6 +64,10 @@ public final class DiskCache {
         }
     }
 
+    public Path folder() {
+        return folder;
+    }
+
     /** That volume's part of the cache. Close it when done. */
     public synchronized Shelf open(VolumeId volume) {
         holding(volume.value()).users++;

@@ -165,8 +165,9 @@ final class PacketQueue {
         passUpTo(lastId + Integer.MAX_VALUE / 2);
     }
 
+    /** After a {@link #remove}, the kernel takes some 20 ms over it, which the next run's mount must not wait for. */
     void close() {
-        Descriptors.close(descriptor());
+        Thread.ofPlatform().daemon().name("close-queue").start(() -> Descriptors.close(descriptor()));
     }
 
     private static byte[] expression(String name, byte[]... fields) {
