@@ -52,8 +52,11 @@ def read_calls(folder: Path) -> dict[str, Callable[[], object]]:
         os.read(file, os.fstat(file).st_size)
         os.close(file)
 
-    def query(database: sqlite3.Connection) -> object:
-        return database.execute("select * from t where rowid = ?", [random.randrange(10_000)]).fetchone()
+    def query(database: sqlite3.Connection, rows: int = 1) -> object:
+        first = random.randrange(10_000 - rows)
+        return database.execute(
+            "select count(*) from t where rowid between ? and ?", [first + 1, first + rows]
+        ).fetchone()
 
     def reopen(path: Path) -> None:
         with closing(sqlite3.connect(path)) as database:
@@ -63,6 +66,7 @@ def read_calls(folder: Path) -> dict[str, Callable[[], object]]:
         "stat": partial(os.stat, page),
         "look for a missing file": partial(os.access, missing, os.F_OK),
         "open, read and close": read_page,
+        "read a file that is open for writing": partial(os.pread, os.open(page, os.O_RDWR), 4000, 0),
         "list 100 names": partial(os.listdir, folder),
     }
     numbers = "with recursive n(i) as (select 1 union all select i + 1 from n where i < 10000)"
@@ -73,6 +77,7 @@ def read_calls(folder: Path) -> dict[str, Callable[[], object]]:
                     f"pragma journal_mode={mode}; create table t as {numbers} select randomblob(999) from n"
                 )
         calls[f"query, {mode}"] = partial(query, sqlite3.connect(folder / f"open-{mode}"))
+        calls[f"query of 100 pages, {mode}"] = partial(query, sqlite3.connect(folder / f"open-{mode}"), 400)
         calls[f"open, query and close, {mode}"] = partial(reopen, folder / f"closed-{mode}")
     return calls
 

@@ -98,7 +98,9 @@ def in_own_network(site: Site, is_gated: bool, home: ThreadPoolExecutor) -> None
         raise SystemExit("no network namespace could be made")
     link = f"ip link add in type veth peer name out{is_gated:d} netns {os.getpid()}; ip link set in up"
     own = f"198.51.100.{2 + is_gated}"
-    outside = f"nsenter -t {os.getpid()} -n sh -ec 'ip link set out{is_gated:d} up; ip route add {own} dev out{is_gated:d}'"
+    outside = (
+        f"nsenter -t {os.getpid()} -n sh -ec 'ip link set out{is_gated:d} up; ip route add {own} dev out{is_gated:d}'"
+    )
     subprocess.run(["sh", "-ec", f"{link}; ip address add {own}/24 dev in; {outside}"], check=True)
     print("with the gate" if is_gated else "without the gate")
     network = f"/proc/{threading.get_native_id()}/ns/net" if is_gated else None

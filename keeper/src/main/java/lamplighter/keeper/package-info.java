@@ -1,11 +1,11 @@
 /**
  * The keeper: one process on each box that serves all its volumes through FUSE. Each volume has a thread of its own ({@code loop}), on
  * which the kernel's calls ({@code fuse}) change a tree in memory ({@link lamplighter.volume.tree}), whose objects are read through the disk ({@code cache})
- * and saved by {@link lamplighter.volume.Volume}.
+ * and saved by {@link lamplighter.volume.Volume}. The run's {@code packets} wait there too.
  *
  * <h2>Control</h2>
  *
- * Start {@code lamplighter keeper --cache FOLDER --cache-size SIZE} as root, with the bucket's options. It reads {@link
+ * Start {@code lamplighter keeper --cache FOLDER} as root, with the bucket's options. It reads {@link
  * lamplighter.keeper.ToKeeper} on standard input and writes {@link lamplighter.keeper.FromKeeper} on standard output, as a {@link
  * lamplighter.node.MessagePipe}. When its input ends it exits at once and saves nothing, so every call on its mounts fails.
  *
@@ -20,7 +20,9 @@
  * Unmount    Unmounted, then Saved    Fails all calls on the mount, and saves. The volume stays open, and is cleaned.
  * Close      Ended, as CLOSED         Unmounts, saves for the last time, and forgets the volume.
  * Abandon    Ended, as ABANDONED      The same at once, with no save. It ends any wait for the bucket.
- * Ask        Status                   It is answered by the volume's own thread, so silence means that the thread hangs.
+ * Ask        Status                   Says what it holds.
+ * Ping       Alive                    Send one a second. Silence means that the keeper or a volume's thread hangs.
+ * Moved                               Names the cluster's new bucket.
  * Erase                               Deletes a volume's cached objects.
  * </pre>
  *
@@ -33,8 +35,8 @@
  *   <li><b>Record marks.</b> Record the mark of the first {@code Opened} before the app runs, and the last one at each sleep, and pass
  *       the latest as the floor. Otherwise a volume whose head is lost would start empty.
  *   <li><b>Hold output.</b> Map the volume's {@link lamplighter.keeper.Counters}. Once a reply is in hand, read {@code written}. If {@code
- *       saved} is lower, send {@code Save} and wait for a {@code Saved} that covers it. Then check the lease. Packets do the same with
- *       {@code synced}. If the keeper dies its counters stand still, so end its runs and let none of their output pass.
+ *       saved} is lower, send {@code Save} and wait for a {@code Saved} that covers it. Then check the lease. The keeper holds packets
+ *       itself, and says {@code Wanted} when they need a {@code Save}. If it dies, its counters let nothing pass: end its runs.
  *   <li><b>Seal off early runs.</b> A mount before {@code Opened} works, but saves nothing, and its writes stall after 16 MiB. If the
  *       opening finds the volume changed, it ends as {@code OUTDATED}: kill the run, and load the volume again.
  *   <li><b>Unmount after each kill.</b> A process that waits for the keeper can be neither frozen nor killed until it is answered or
@@ -49,11 +51,8 @@
  *
  * <h2>Unlike a local disk</h2>
  *
- * There are no devices, extended attributes, ioctls or effective set-user-id bits, and reading moves no access time. {@code sync} and
- * {@code syncfs} never reach a FUSE server, so they do not move {@code synced}. The kernel may split one {@code write} at a page's end, and
+ * There are no devices, extended attributes, ioctls or effective set-user-id bits, and reading moves no access time. {@code fsync} returns
+ * at once, since output waits in its place. The kernel may split one {@code write} at a page's end, and
  * a head can fall between the parts, as a SIGKILL can. {@code SEEK_HOLE} finds no hole, so {@code cp} fills a sparse file's holes.
- *
- * <p>The kernel copies a write into its cache before it asks the keeper. So a reader that takes no lock can see an overwrite that has yet
- * to return, and that the counters have yet to show. And a write into a hole that was refused may be read back until the run ends.
  */
 package lamplighter.keeper;

@@ -7,13 +7,24 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.volume.tree.Quota;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app reads only what the keeper has taken, and whatever the keeper has taken stays. */
 class UnfinishedWritesTest extends WithMachine {
     @Test
     void noReaderSeesAWriteThatTheCountersDoNotShow() throws IOException {
+        readDuringAWrite("text");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/unlocked-read-of-a-database.md", withExceptions = AssertionError.class)
+    void norDoesOneThatReadsADatabaseWithoutItsLocks() throws IOException {
+        readDuringAWrite("SQLite format 3");
+    }
+
+    private void readDuringAWrite(String header) throws IOException {
         TestVolume volume = machine.open("shop").mount();
-        Sandbox.Script app = volume.start("python3 ~/overtaking.py");
+        Sandbox.Script app = volume.start("python3 ~/overtaking.py '" + header + "'");
         Machine.await("it is ready", () -> app.printed().contains("ready"));
         volume.gate();
         var resume = new CompletableFuture<Void>();

@@ -63,7 +63,7 @@ final class VolumeBox implements AutoCloseable {
         data = Files.createDirectory(dir.resolve("box"));
         log = dir.resolve("guard.log");
         TestImages.sh(
-                "umask 22; mkdir -p $1/bin; cp $(command -v busybox) $1/bin; chroot $1 /bin/busybox --install -s /bin",
+                "umask 22; mkdir -p $1/bin; cp $(command -v busybox) $1/bin; chroot $1 /bin/busybox --install /bin",
                 image);
         cluster = Cluster.start(dir);
         bucket = new BucketPath(cluster);

@@ -41,8 +41,9 @@ final class Opens {
 
     /** Appends {@code fuse_open_out}. Its handle says whether the file is direct, and the kernel repeats that in each write. */
     void open(RegularFile file, int flags, ByteBuffer out) {
-        boolean isDirect = (flags & O_ACCMODE) != O_RDONLY && !file.isOfSqlite();
-        if ((flags & O_ACCMODE) == O_RDWR) {
+        int access = flags & O_ACCMODE;
+        boolean isDirect = access != O_RDONLY && !(access == O_RDWR && file.isOfSqlite());
+        if (access == O_RDWR) {
             mappable.computeIfAbsent(file, _ -> new Mappable()).opens++;
         }
         out.putLong(isDirect ? DIRECT_IO : 0)
@@ -51,7 +52,8 @@ final class Opens {
     }
 
     void release(RegularFile file, int flags) {
-        if ((flags & O_ACCMODE) == O_RDWR && mappable.get(file) instanceof Mappable its && --its.opens == 0) {
+        Mappable its = mappable.get(file);
+        if ((flags & O_ACCMODE) == O_RDWR && its != null && --its.opens == 0) {
             clear(its);
             mappable.remove(file);
         }
@@ -59,9 +61,10 @@ final class Opens {
 
     /** By a call, not through a mapping. */
     void written(RegularFile file, long handle, long from, long to) {
+        Mappable its = mappable.get(file);
         if (handle != DIRECT_IO) {
             cached(file, from, to);
-        } else if (mappable.get(file) instanceof Mappable its) {
+        } else if (its != null) {
             // A file has one writer at a time, and the parts of its call adjoin.
             if (from != its.lastEnd || shields > MOST_SHIELDS) {
                 clear(its);
@@ -73,7 +76,8 @@ final class Opens {
 
     /** The kernel's cache is given these bytes as they are now. */
     void cached(RegularFile file, long from, long to) {
-        if (mappable.get(file) instanceof Mappable its) {
+        Mappable its = mappable.get(file);
+        if (its != null) {
             change(its, () -> its.shielded.remove(Range.closedOpen(from, to)));
         }
     }
@@ -81,9 +85,8 @@ final class Opens {
     /** The parts of a mapping's pages that are to be written. */
     Set<Range<Long>> unshielded(RegularFile file, long from, long to) {
         Range<Long> pages = Range.closedOpen(from, to);
-        return mappable.get(file) instanceof Mappable its
-                ? its.shielded.complement().subRangeSet(pages).asRanges()
-                : Set.of(pages);
+        Mappable its = mappable.get(file);
+        return its != null ? its.shielded.complement().subRangeSet(pages).asRanges() : Set.of(pages);
     }
 
     private void clear(Mappable its) {

@@ -47,10 +47,10 @@ final class Replies {
     /** {@code fuse_init_out} */
     void init(ByteBuffer out, int offeredFlags, int moreOffered) {
         if ((offeredFlags & INIT_EXT) == 0 || (moreOffered & DIRECT_IO_ALLOW_MMAP) == 0) {
-            throw new IllegalStateException("volumes need Linux 6.6 or later");
+            throw new UnsupportedOperationException("volumes need Linux 6.6 or later");
         }
         int wanted = ASYNC_READ | BIG_WRITES | DO_READDIRPLUS | READDIRPLUS_AUTO | PARALLEL_DIROPS | CACHE_SYMLINKS;
-        out.putInt(MAJOR).putInt(MINOR).putInt(Buffer.MOST_DATA).putInt(wanted & offeredFlags | INIT_EXT);
+        out.putInt(MAJOR).putInt(MINOR).putInt(Buffer.MOST_DATA).putInt((wanted & offeredFlags) | INIT_EXT);
         out.putShort(MOST_IN_BACKGROUND).putShort(MOST_IN_BACKGROUND);
         out.putInt(Buffer.MOST_DATA)
                 .putInt(1)

@@ -54,6 +54,12 @@ public final class Session implements Loop.Source {
         readAhead = new ReadAhead(tree.data(), backing);
         device = Device.mount(namespace, folder);
         loop.watch(this);
+        try {
+            serveOne(); // The kernel's greeting, which says what it can do.
+        } catch (UnsupportedOperationException e) {
+            close();
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Queue;
 import java.util.TreeSet;
@@ -212,7 +213,7 @@ public final class Loop implements Scheduler {
             calls.read(bell, memory.address() + Long.BYTES, Long.BYTES);
         }
         // One source may close another, whose number could then be another volume's.
-        for (int i = 0; ready > 0 && i < watched.length && watched == sources; i++) {
+        for (int i = 0; ready > 0 && i < watched.length && Arrays.equals(watched, sources); i++) {
             if (memory.get(JAVA_SHORT, pollEntry(i) + 6) != 0) {
                 watched[i].ready();
             }

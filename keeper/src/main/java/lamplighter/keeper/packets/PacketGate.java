@@ -59,7 +59,11 @@ public final class PacketGate implements Loop.Source {
     @Override
     public void ready() {
         long changes = written.getAsLong();
-        for (int i = 0; i < MOST_AT_ONCE && queue.next() instanceof PacketQueue.Packet packet; i++) {
+        for (int i = 0; i < MOST_AT_ONCE; i++) {
+            PacketQueue.Packet packet = queue.next();
+            if (packet == null) {
+                break;
+            }
             if (packet.isBareAck() && changes > saved) {
                 queue.pass(packet.id());
             } else {

@@ -30,8 +30,6 @@ public final class RunCgroups implements Enclosures {
     private static final String ENTER = """
             while [ "$1" != -- ]; do echo 0 >"$1" || exit 126; shift; done
             shift
-            %s
-            exec "$@"
             """;
 
     /** An empty cgroup that exists while an incarnation's lease may resume. Held sockets bear its id, so any guard can tell. */
@@ -91,7 +89,7 @@ public final class RunCgroups implements Enclosures {
     }
 
     private synchronized List<String> entering(Cgroup tools, int weight, String then) {
-        var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER.formatted(then), "sh"));
+        var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER + then + "\nexec \"$@\"", "sh"));
         try {
             if (Files.notExists(Path.of(tools.unified()))) {
                 tools.create().setCpuWeight(weight);

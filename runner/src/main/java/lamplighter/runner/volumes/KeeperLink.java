@@ -113,7 +113,8 @@ public final class KeeperLink {
 
     /** Any order but those about the lease and about mounts, which are the guard's. */
     public void send(ToKeeper order) {
-        if (order instanceof ToKeeper.Save(int handle, long changes) && entries.get(handle) instanceof Entry entry) {
+        if (order instanceof ToKeeper.Save(int handle, long changes) && entries.containsKey(handle)) {
+            Entry entry = entries.get(handle);
             entry.awaited = Math.max(entry.awaited, changes);
         }
         if (successor != null) {
@@ -126,7 +127,8 @@ public final class KeeperLink {
 
     /** They can be kept, and read on any thread. Before the handle's first news and after its end, this gives ones that let nothing pass. */
     public Counters counters(int handle) {
-        return entries.get(handle) instanceof Entry entry ? entry.counters : Counters.FAILED;
+        Entry entry = entries.get(handle);
+        return entry != null ? entry.counters : Counters.FAILED;
     }
 
     public void received(FromKeeper news) {
@@ -178,7 +180,8 @@ public final class KeeperLink {
     }
 
     private void fail(int handle, String why) {
-        if (entries.get(handle) instanceof Entry entry) {
+        Entry entry = entries.get(handle);
+        if (entry != null) {
             received(new FromKeeper.Ended(handle, FromKeeper.Cause.FAILED, why, entry.mark));
         }
     }
