@@ -100,7 +100,7 @@ A tester read the code, and drove real keepers and the store through a relay tha
 - **After `ENOSPC`, an app read bytes that the volume never had.** It had rewritten a file in place with a longer text. The kernel copies a write into its cache before it asks,
   and Linux 7.3 left it there after the refusal. Such a write is now cut short at its first hole, as on a disk.
 
-These were not fixed:
+These were fixed later, the first two by [direct I/O](volume-gates.md) and the third by [joining extents](volumes-in-the-runner.md):
 
 - **A read can overtake an overwrite that has yet to return.** The kernel copies a write into a cached page, unlocks it, and only then asks the keeper. With the keeper paused, a second thread
   read the new byte and found the counters clean, and an heir had the old byte. Appends, renames and readers that take a lock, as SQLite's do, are safe. Direct I/O for files that are open for
