@@ -61,6 +61,6 @@ other file, so that first connection has direct I/O too.
 **Direct I/O has races of its own,** which the first plan had missed.
 
 - The kernel drops a page before a direct write and again after. A mapping that reads the page in between, and stores into it, has the page written back with the bytes from before the write.
-  That loses a write with no fault at all. The keeper now shields the last write's bytes from mapped pages until the kernel has read them again (`Opens`).
+  That loses a write with no fault at all: a test with calls of 512 KiB lost one at its first try, where 3,000 small calls had lost none. The keeper now shields the last write's bytes from mapped pages until the kernel has read them again (`Opens`).
 - Before Linux 6.19 the kernel dropped the page only before the write, so a reader could cache the old bytes for good. The fix is in the stable series too, and the manual names it.
   The keeper cannot drop the page itself: that waits for locks which only its own thread can free.

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +91,26 @@ class VolumeMountsIT {
         }
         assertThat(box.open("shop").start("/data").sh("cat /data/log")).isEqualTo("KILL\nSTOP");
         assertThat(box.hasLostGuard()).isFalse();
+    }
+
+    @Test
+    void aStoppedKeeperGoesWithItsGuardAndFreesThoseWhoWait() throws IOException {
+        VolumeBox.Volume volume = box.open("shop");
+        VolumeBox.Container container = volume.start("/data");
+        container.sh("true");
+        ProcessHandle keeper = box.keeper().orElseThrow();
+        ProcessHandle guard = keeper.parent().orElseThrow();
+        assertThat(Files.readString(Path.of("/proc/" + keeper.pid() + "/cgroup")))
+                .contains("/keeper\n");
+        Daemon.signal("STOP", List.of(keeper));
+
+        try (Socket _ = container.begin("echo a >/data/a")) {
+            guard.destroyForcibly();
+
+            assertThat(container.end().kind()).isEqualTo(Ending.Kind.INTERRUPTED);
+        }
+        assertThat(volume.end().cause()).isEqualTo(FromKeeper.Cause.FAILED);
+        await().atMost(PATIENCE).until(() -> box.keeper().isEmpty());
     }
 
     @Test
