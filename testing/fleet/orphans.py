@@ -16,12 +16,9 @@ LOGGED = {
     "notice": "was noticed",
     "image": "was prepared",
     "fetch": "loaded its volume",
-    "early": "started early",
     "volume": "opened its volume",
-    "queue": "left the start queue",
     "adopt": "was adopted",
 }
-STEPS = "notice image fetch early seal claim volume queue run open load adopt listen answer save".split()  # noqa: SIM905
 
 
 @dataclass(frozen=True)
@@ -43,6 +40,25 @@ class Orphan:
     def excess(self) -> float:
         """Above 0, it missed its target."""
         return self.dark - self.target
+
+    @property
+    def cause(self) -> str:
+        """Where it lost the most time."""
+        at = self.steps
+        if "run" not in at or "save" not in at:
+            return "never back"
+        notice = at.get("notice", 0)
+        prepared = max(notice, *(min(at.get(step, 0), at["run"]) for step in ("image", "fetch")))
+        losses = {
+            "notice": notice,
+            "image" if at.get("image", 0) >= at.get("fetch", 0) else "fetch": prepared - notice,
+            "turn" if "adopt" in at else "not early": at["run"] - prepared,
+            "open": at["open"] - at["run"],
+            "load": at["load"] - at["open"] - (self.profile.start_ms / 1000 if self.profile else 0),
+            "claim": at.get("claim", 0) - at.get("seal", 0),
+            "after": at["save"] - max(at["load"], at.get("claim", 0)),
+        }
+        return max(losses, key=lambda name: losses[name])
 
 
 def _target(profile: Profile | None, witnessed: bool) -> float:

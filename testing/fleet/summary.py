@@ -7,16 +7,18 @@ import json
 import math
 import statistics
 import sys
+from collections import Counter
 from collections.abc import Callable
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 from testing.fleet import orphans as reading
-from testing.fleet.orphans import STEPS, Orphan
+from testing.fleet.orphans import Orphan
 from testing.fleet.profiles import Profile
 
 SLOWEST_SHOWN = 5
+SHOWN = ["notice", "image", "fetch", "claim", "volume", "run", "open", "load", "adopt", "answer", "save"]
 CLASSES: dict[str, Callable[[Profile], bool]] = {
     "start<1s": lambda one: one.start_ms < 1000 and not one.calls_first,
     "1-4s": lambda one: 1000 <= one.start_ms <= 4000 and not one.calls_first,
@@ -51,12 +53,15 @@ def _figures(orphans: list[Orphan]) -> list[str]:
     slow = ranked[: math.ceil(len(ranked) / 10)]
     groups = {name: [one for one in orphans if one.profile and fits(one.profile)] for name, fits in CLASSES.items()}
     dark, excess = [one.dark for one in orphans], [one.excess for one in orphans]
+    causes = Counter(one.cause for one in ranked if one.excess > 0)
     traffic = [one.traffic for one in orphans]
     return [
         *map(_timeline, ranked[:SLOWEST_SHOWN]),
-        "step median/slowest tenth: " + " ".join(filter(None, (_step(step, ranked, slow) for step in STEPS))),
+        "step median/slowest tenth: " + " ".join(filter(None, (_step(step, ranked, slow) for step in SHOWN))),
+        "missed by cause: " + ", ".join(f"{cause} {count}" for cause, count in causes.most_common()),
         "class p50/p99/missed: " + " ".join(_class(name, group) for name, group in groups.items() if group),
         f"{len({one.fault_us for one in orphans})} deaths, {len(ranked)} orphans, "
+        f"{sum('adopt' in one.steps for one in ranked)} adopted, "
         f"{sum(bool(one.remarks) for one in slow)} of the slowest {len(slow)} with a remark",
         f"dark p50/p90/p99/max {_spread(dark)}, by traffic {_spread(dark, traffic)}",
         f"less target {_spread(excess)}, by traffic {_spread(excess, traffic)}; missed {_missed(orphans)}",
@@ -74,8 +79,8 @@ def _timeline(one: Orphan) -> str:
     if profile := one.profile:
         words += [profile.program or profile.base, f"{profile.start_ms / 1000:.1f}s"]
         words += [f"{profile.database_mib}MiB"] * (profile.database_mib > 0) + ["network"] * profile.calls_first
-    steps = sorted((at, STEPS.index(step), step) for step, at in one.steps.items() if step in STEPS)
-    told = " ".join(f"{step} {at:.1f}" for at, _, step in steps if step != "listen")
+    steps = sorted((step for step in SHOWN if step in one.steps), key=lambda step: one.steps[step])
+    told = " ".join(f"{step} {one.steps[step]:.1f}" for step in steps)
     return f"{' '.join(words)} on {one.heir}: {told}" + "".join(f"; {remark}" for remark in one.remarks)
 
 
@@ -109,7 +114,8 @@ def _conditions(record: Path, report: dict[str, Any]) -> str:
     containers, failed = report["containers"], report["failed"]["bystanders"]
     boxes = containers["busiest_over_mean"]
     sizes = (line.split() for line in (record / "disks.tsv").read_text().splitlines())
-    disks = [int(mib) for mib, folder in sizes if folder[-2].isdigit()]
+    mib_in = {folder.rstrip("/"): int(mib) for mib, folder in sizes}
+    disks = [mib for folder, mib in mib_in.items() if folder[-1].isdigit()]
     broken = [name for name, check in report["checks"].items() if check["broken"]]
     parts = [
         f"{record.name} seed {report['seed']}: {'FAIL ' + ' '.join(broken) if broken else 'PASS'}",
@@ -123,7 +129,7 @@ def _conditions(record: Path, report: dict[str, Any]) -> str:
         f"kills {containers['memory_kills']}",
         "cores " + " then ".join(f"{sample.get('mean_cores', 0):.2f}" for sample in boxes.values()),
         f"disk MiB {statistics.mean(disks):.0f} (most {max(disks)})",
-        f"bucket {report['bucket_rps']['steady']}/s",
+        f"bucket {report['bucket_rps']['steady']}/s and {mib_in['store']} MiB",
         f"machine {report['machine']['mean_load']:.0%} (saturated {report['machine']['saturated_s']} s)",
         *(f"{one['of']} grew in {one['grew']}/{one['processes']}" for one in report["growth"] if one["grew"]),
     ]

@@ -78,6 +78,12 @@ public final class DrillCommand implements Callable<Integer> {
     private @Nullable Integer boxesPerProcess;
 
     @Option(
+            names = "--store-data",
+            paramLabel = "DIR",
+            description = "An empty folder for the store, such as one that is not on the boxes' disk.")
+    private @Nullable Path storeData;
+
+    @Option(
             names = "--attach",
             paramLabel = "FILE",
             description = "Instead of a scenario: record a running fleet that someone else faults. Then run `check`.")
@@ -120,6 +126,9 @@ public final class DrillCommand implements Callable<Integer> {
         }
         Judge.requirePython();
         dir.prepare();
+        if (storeData != null) {
+            Files.createSymbolicLink(Files.createDirectories(dir.work()).resolve("store"), storeData.toRealPath());
+        }
         new LocalDrill(Path.of(own), launcher == null ? Path.of(own) : launcher.toAbsolutePath(), layout, dir, err)
                 .run();
         Report report = Report.of(dir, dir.audit(), List.of());
@@ -129,7 +138,12 @@ public final class DrillCommand implements Callable<Integer> {
     }
 
     private int attach(Path file, RecordDir dir, PrintWriter err) throws IOException, InterruptedException {
-        if (seed != null || !settings.isEmpty() || appCommand != null || launcher != null || boxesPerProcess != null) {
+        if (seed != null
+                || !settings.isEmpty()
+                || appCommand != null
+                || launcher != null
+                || boxesPerProcess != null
+                || storeData != null) {
             throw new BadInput("--attach starts no fleet, and takes no other option than --out");
         }
         Attachment fleet = Attachment.read(file);

@@ -82,12 +82,14 @@ final class BringUp {
     private void startEdges(List<String> hostnames) throws InterruptedException {
         state = () -> "starting the edges, and looking up every hostname";
         List<Machine> edges = fleet.nodes().machines(Role.EDGE);
+        // Containers are woken later, all boxes at once.
+        List<String> tried = context.scenario().containers() == null ? hostnames : List.of();
         Tasks.all(
                 edges.stream()
                         .<Tasks.Task>map(edge -> () -> {
                             long launched = Time.now();
                             context.start(edge);
-                            if (!context.observer().awaitServing(edge.name(), hostnames, launched)) {
+                            if (!context.observer().awaitServing(edge.name(), tried, launched)) {
                                 throw new DrillFailure(edge.name() + " started, but does not serve");
                             }
                         })

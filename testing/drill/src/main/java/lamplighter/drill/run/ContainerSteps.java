@@ -27,6 +27,7 @@ record ContainerSteps(DrillContext context, Scenario.Containers containers, Cont
                         throw new DrillFailure(app + " did not wake or fill its database: status " + status);
                     }
                 });
+        context.progress().say("every app is awake");
         context.observer().probeUntilSaved();
     }
 

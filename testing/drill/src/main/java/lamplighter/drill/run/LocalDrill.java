@@ -90,6 +90,7 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
             context.progress().say("the edges keep up with %,d requests a second".formatted(sustained));
             context.observer().setRate(context.scenario().traffic().shareOfPeak() * sustained);
         }
+        context.progress().say("warm");
         long start = Time.now() + Observer.LEAD_IN;
         context.progress().startsAt(start);
         new EventPlayer(context).play(start);
