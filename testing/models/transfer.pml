@@ -10,7 +10,8 @@
  * A box here admits requests until it has carried an order out. A real one refuses them sooner, from when it sees the order.
  *
  * Commands set and deploy the app's definition meanwhile. Each adds a key of its own, so a definition is a set of bits. No confirmed
- * key is lost, and no run starts without one.
+ * key is lost, and no run starts without one. A deploy that follows its app loses only its order at the stop, and stays stored. In the
+ * next slot it is ordered again or ended, which here any command may do.
  *
  * Commits are not counted. A copy of the state is LATEST until another commit is saved, and OUTDATED from then on.
  *
@@ -22,6 +23,7 @@
  *   FOLDS      how many times fences are folded
  *   OPERATORS  how many operators work at once
  *   EDITS      how many commands change the definition, side by side
+ *   FOLLOWS    if defined, every deploy follows its app
  *   NO_BEATS   if defined, heirs wake nothing by a beat, which halves the states
  */
 
@@ -50,6 +52,7 @@ typedef Order { mtype kind; byte v; mtype carried; byte keys };
 typedef Slot {
     byte generation, claims, fence, folded, orders; mtype state; Order order[WAITING]; /* The binding. */
     byte keys, deploying, deployOffset; bool defining; /* Its definition, and the orders that wait for that. */
+    byte unordered; /* A deploy that is stored with no order. It travels in the high bits of an ADOPT's keys. */
     byte ownKeys;   /* The definition that the owner would start the app with. */
     mtype trial;    /* How far it has got with the deploy. */
     bool owned, running;
@@ -179,6 +182,9 @@ inline takeEffect(s, what, since, brought, itsKeys) {
     printf("%e of catalog %d takes effect in slot %d\n", what, since, s);
     assert(what == ADOPT || !(routed && s == home)); /* A late order stops nothing. */
     slot[s].fence = max(slot[s].fence, since);
+#ifdef FOLLOWS
+    slot[s].unordered = (what == STOP && slot[s].deploying && slot[s].trial != APPLIED && slot[s].trial != FAILED -> slot[s].deploying : slot[s].unordered);
+#endif
 #ifndef WITHOUT_ENDING_A_DEPLOY_AT_A_STOP
     if
     :: what != ADOPT -> endDeploy(s)
@@ -187,8 +193,8 @@ inline takeEffect(s, what, since, brought, itsKeys) {
 #endif
     if
     :: what == STOP -> slot[s].running = false
-    :: what == DROP -> slot[s].running = false; slot[s].state = 0; slot[s].keys = 0; slot[s].ownKeys = 0
-    :: what == ADOPT -> slot[s].state = brought; slot[s].keys = itsKeys; slot[s].ownKeys = itsKeys
+    :: what == DROP -> slot[s].running = false; slot[s].state = 0; slot[s].keys = 0; slot[s].ownKeys = 0; slot[s].unordered = 0
+    :: what == ADOPT -> slot[s].state = brought; slot[s].keys = itsKeys & 15; slot[s].ownKeys = itsKeys & 15; slot[s].unordered = itsKeys >> 4
     fi
 }
 
@@ -386,7 +392,7 @@ end:
         me.next == FETCH ->
         printf("operator %d reads the state\n", o);
 #ifndef WITHOUT_CARRYING_THE_DEFINITION
-        me.keys = there.keys;
+        me.keys = there.keys | there.unordered << 4;
 #endif
         me.carried = there.state; begin(ADOPT, 1 - me.from)
         }
@@ -424,8 +430,10 @@ end:
 #define isFree (!target.deploying)
 #elif defined(WITHOUT_EDITING_AFTER_A_DEPLOY)
 #define isFree (!waits(command.at, ADOPT))
-#else
+#elif defined(WITHOUT_EDITING_AFTER_A_FOLLOWING_DEPLOY)
 #define isFree (!waits(command.at, ADOPT) && !target.deploying)
+#else
+#define isFree (!waits(command.at, ADOPT) && !target.deploying && !target.unordered)
 #endif
 
 #ifdef WITHOUT_THE_OWNERS_ANSWER_TO_AN_EDIT
@@ -454,7 +462,23 @@ end:
         command.keys = (command.next -> target.keys | 1 << e : 0)
         }
     :: d_step {
-        command.next == PLACE ->
+        command.next == READ && isStillThere && !waits(command.at, ADOPT) && target.unordered ->
+        printf("command %d finds a deploy with no order in slot %d\n", e, command.at);
+        command.next = PLACE; command.keys = 0
+        }
+    :: d_step {
+        command.next == PLACE && !command.keys && target.owned ->
+        printf("command %d orders it again\n", e);
+        target.deploying = target.unordered; target.deployOffset = offsetAt[command.v]; target.unordered = 0;
+        written(command.at); command.next = 0
+        }
+    :: d_step {
+        command.next == PLACE && !command.keys ->
+        printf("command %d ends it\n", e);
+        target.unordered = 0; written(command.at); command.next = 0
+        }
+    :: d_step {
+        command.next == PLACE && command.keys ->
         printf("command %d places its edit\n", e);
         if
         :: command.deploys ->
