@@ -234,7 +234,7 @@ public final class HostedApps implements Apps {
         surveyedAt = traffic.now();
         load = AppLoad.worthListing(all);
         darkOrphans.surveyed(appsBySlot.values().stream().anyMatch(SlotApps::hasDarkOrphan));
-        if (needsPreparedTakers()) {
+        if (host.preparer() != null) {
             awake = appsBySlot.values().stream()
                     .flatMap(SlotApps::awake)
                     .sorted(Comparator.comparingInt(app -> -app.load().perMinute()))
@@ -303,11 +303,6 @@ public final class HostedApps implements Apps {
     @Override
     public void callOff(Notice notice) {
         traffic.execute(() -> box.arrivals.callOff(notice));
-    }
-
-    @Override
-    public boolean needsPreparedTakers() {
-        return host.preparer() != null;
     }
 
     @Override

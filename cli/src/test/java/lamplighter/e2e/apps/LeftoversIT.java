@@ -71,8 +71,7 @@ class LeftoversIT {
         edge.served("shop.test");
         Daemon heir = cluster.box("b", flags);
         cluster.awaitSettled(2);
-        await().pollDelay(Duration.ofSeconds(3)).until(() -> true); // A beat names the app.
-        cluster.run("drain", "a");
+        cluster.run("drain", "a", "--timeout=1s"); // It would wait for the step.
         long download = pidIn("download");
 
         heir.kill();

@@ -172,12 +172,7 @@ public interface Apps {
     /** Ends that notice alone, unless it has ended. */
     default void callOff(Notice notice) {}
 
-    /** Whether a planned move is to wait until its taker has prepared the slot's awake apps. */
-    default boolean needsPreparedTakers() {
-        return false;
-    }
-
-    /** The longest that the box waits for that once it has been asked to stop. */
+    /** The longest that the box waits for takers to prepare its apps, once it has been asked to stop. If zero, no slot ever waits. */
     default Duration prepareLead() {
         return Duration.ZERO;
     }
@@ -190,7 +185,7 @@ public interface Apps {
         return Map.of();
     }
 
-    /** About a second ago, the busiest first. Empty unless it {@link #needsPreparedTakers}. */
+    /** About a second ago, the busiest first. Empty if nothing is ever fetched for them. */
     default List<AwakeApp> awake() {
         return List.of();
     }
