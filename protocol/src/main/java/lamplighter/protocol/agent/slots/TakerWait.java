@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One slot's wait for one taker, until that box's beat says that it has prepared the slot's awake apps (rule 19). The slot serves
  * meanwhile. Apps that wake after the wait has begun are not waited for, or a large slot might never leave.
+ *
+ * <p>The slot then waits for the taker to start the apps that this box has sent it before.
  */
 final class TakerWait {
     /** All that a taker gets if it does not say how far it has come, or if this box cannot wait. */
@@ -44,6 +46,7 @@ final class TakerWait {
     private final Set<AppRef> awaited = new HashSet<>();
     private boolean knowsItsApps;
     private Readiness.@Nullable Arriving said;
+    private @Nullable LocalTick turn;
     private boolean saysNothing;
     private boolean over;
     private LocalTick reportedAt = LocalTick.LONG_AGO;
@@ -85,7 +88,21 @@ final class TakerWait {
         Member now = ownership.roster().member(taker.number());
         boolean mayNeverSay =
                 saysNothing || now == null || now.state() == BoxState.DRAINING || now.state() == BoxState.EVICTED;
-        over = over || (knowsItsApps && unprepared().isEmpty()) || (mayNeverSay && context.elapsed(began, HEAD_START));
+        if (!over && turn == null && knowsItsApps && unprepared().isEmpty()) {
+            turn = ownership
+                    .takerBeats()
+                    .bookStarts(
+                            taker,
+                            Duration.ofMillis(apps().stream()
+                                    .mapToLong(app -> app.load().startMillis())
+                                    .sum()));
+            context.at(turn, changed);
+        }
+        over = over
+                || (turn != null
+                        && !context.now().isBefore(turn)
+                        && unprepared().isEmpty())
+                || (mayNeverSay && context.elapsed(began, HEAD_START));
         return over;
     }
 
@@ -107,20 +124,21 @@ final class TakerWait {
 
     /** What to tell operators, if it lasts. */
     Optional<Readiness.Waiting> stated() {
-        return over || !context.elapsed(began, NEWS_AFTER) || unprepared().isEmpty()
+        return over || !context.elapsed(began, NEWS_AFTER)
                 ? Optional.empty()
                 : Optional.of(new Readiness.Waiting(slot, describe()));
     }
 
     String describe() {
         List<AwakeApp> apps = unprepared();
+        if (apps.isEmpty()) {
+            return "box %s to start other apps".formatted(taker.box());
+        }
         return "box %s to prepare %s%s"
                 .formatted(
                         taker.box(),
-                        apps.size() == 1
-                                ? "app " + apps.getFirst().app()
-                                : apps.isEmpty() ? "its apps" : apps.size() + " apps",
-                        failure().map(why -> " (%s)".formatted(why)).orElse(""));
+                        apps.size() == 1 ? "app " + apps.getFirst().app() : apps.size() + " apps",
+                        failure().map(" (%s)"::formatted).orElse(""));
     }
 
     private List<AwakeApp> unprepared() {

@@ -3,7 +3,7 @@ package lamplighter.protocol.state.link;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.beat.Cost;
 
@@ -26,5 +26,5 @@ public sealed interface HeirNote {
      * @param digests those of the owner's images that it has
      * @param refused the slots for which it has no room, or could not fetch an image
      */
-    record Keeping(SortedSet<String> digests, SortedSet<Integer> refused) implements HeirNote {}
+    record Keeping(NavigableSet<String> digests, NavigableSet<Integer> refused) implements HeirNote {}
 }
