@@ -41,7 +41,7 @@ public record PlantedBug(String name, String file, String checker, String origin
 
     /** The kind of seed that runs its module. */
     public Trial.Size size() {
-        if (checker.equals("FilesKept")) {
+        if (checker.equals("FilesKept") || name.contains("-files-")) {
             return Trial.Size.FILES;
         }
         return file.startsWith("volume/") ? Trial.Size.VOLUME : Trial.Size.SMALL;

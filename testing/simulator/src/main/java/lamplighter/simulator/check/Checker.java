@@ -39,6 +39,7 @@ public abstract class Checker implements History, Observer {
         List.of(
                         new OneServer(fleet, history),
                         new OneRun(fleet, history),
+                        new EarlyRunsHold(fleet, history),
                         new SealedMeansStopped(fleet, history),
                         new BeatingBoxLives(fleet, history),
                         new OnlySealedLeave(fleet, history),

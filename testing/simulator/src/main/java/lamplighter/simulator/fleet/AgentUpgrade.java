@@ -96,7 +96,7 @@ final class AgentUpgrade {
         private void settle() {
             if (agent.isTerminating()) {
                 giveUp();
-            } else if (agent.box().settle() != null) {
+            } else if (agent.box().settle() != null || !agent.apps().early().isEmpty()) {
                 tick();
             } else if (next.roster().epoch() < agent.box().roster().epoch()) {
                 next.reach(agent.box().roster().epoch(), this::tick);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.apps.AppEvents;
 import lamplighter.apps.AppGuard;
 import lamplighter.apps.AppHost;
@@ -17,12 +18,14 @@ import lamplighter.apps.AppRun;
 import lamplighter.apps.AppTimeouts;
 import lamplighter.apps.HostedApps;
 import lamplighter.apps.Keeper;
+import lamplighter.apps.LoadedVolume;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.StartQueue;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -50,6 +53,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     private final BoxMachine machine;
     private final Timeline timeline;
     private final Map<Tenure, Set<ModelRun>> runs = new LinkedHashMap<>();
+    private final Set<ModelRun> sealed = new LinkedHashSet<>();
     private @Nullable String incarnation;
     private @Nullable String killed;
     private LocalTick frozenFrom = LocalTick.LONG_AGO;
@@ -271,6 +275,31 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         return run;
     }
 
+    @Override
+    public boolean canStartEarly() {
+        return areReal();
+    }
+
+    @Override
+    public AppRun startEarly(Notice notice, @Nullable LoadedVolume volume, AppRun.Listener listener) {
+        var run = new ModelRun(this, notice, volume, listener);
+        sealed.add(run);
+        machine.fleet.observer().startedEarly(agent, notice);
+        run.begin();
+        return run;
+    }
+
+    void adopted(ModelRun run) {
+        sealed.remove(run);
+        runs.computeIfAbsent(run.tenure().slot(), _ -> new LinkedHashSet<>()).add(run);
+        agent.startsAnApp();
+    }
+
+    /** Those of the early runs that exist, and have not been adopted. */
+    public List<Notice> early() {
+        return sealed.stream().map(ModelRun::notice).toList();
+    }
+
     /** Somebody pushes to every tag between any two lookups. */
     @Override
     public void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
@@ -319,8 +348,13 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         return definition.image().orElse(app.name());
     }
 
-    void ended(Tenure tenure, ModelRun run) {
-        runs.computeIfPresent(tenure, (_, ofTenure) -> ofTenure.remove(run) && ofTenure.isEmpty() ? null : ofTenure);
+    void ended(ModelRun run) {
+        if (run.isSealed()) {
+            sealed.remove(run);
+        } else {
+            runs.computeIfPresent(
+                    run.tenure().slot(), (_, ofTenure) -> ofTenure.remove(run) && ofTenure.isEmpty() ? null : ofTenure);
+        }
     }
 
     /** The whole machine has woken, and the apps get an instant before the guard does: each tries to commit. */
@@ -331,6 +365,8 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     /** By the guard, or by a loss of power. */
     void vanish() {
         allRuns().forEach(ModelRun::vanish);
+        sealed.forEach(ModelRun::vanish);
+        sealed.clear();
         runs.clear();
     }
 
@@ -375,8 +411,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     }
 
     public Duration ageOfOldestStart() {
-        return runs.values().stream()
-                .flatMap(Set::stream)
+        return Stream.concat(allRuns().stream(), sealed.stream())
                 .map(ModelRun::startingFor)
                 .max(Duration::compareTo)
                 .orElse(Duration.ZERO);

@@ -1,5 +1,7 @@
 package lamplighter.simulator.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,13 +10,18 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import lamplighter.apps.AppRequest;
 import lamplighter.apps.AppRun;
+import lamplighter.apps.LoadedVolume;
 import lamplighter.apps.RunTenure;
 import lamplighter.apps.RunUsage;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Notice;
+import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.simulator.kernel.VirtualProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +42,9 @@ final class ModelRun implements AppRun {
     private final SimulatedFleet fleet;
     private final Scheduler traffic;
 
+    private final AppRef ref;
+    private final Definition definition;
+    private final @Nullable LoadedVolume volume;
     private final AppCost cost;
     private final Release release;
     private final Duration idleTimeout;
@@ -45,7 +55,9 @@ final class ModelRun implements AppRun {
     private @Nullable BoxRequest longRequest;
     private LocalTick visitedAt = LocalTick.LONG_AGO;
     private @Nullable BoxRequest lastVisit;
-    private RunTenure app;
+    private @Nullable RunTenure app;
+    private @Nullable Notice notice;
+    private boolean waitsForState;
     private Listener listener;
     private @Nullable Long startingSince;
     private long readyAt = Long.MAX_VALUE;
@@ -56,27 +68,55 @@ final class ModelRun implements AppRun {
     private boolean gone;
 
     ModelRun(ModelApps apps, RunTenure app, Listener listener) {
-        this.apps = apps;
-
+        this(apps, app.app(), app.definition(), app.volume(), app.urgency(), listener);
         this.app = app;
+    }
+
+    /** An early run. The kernel's seal is taken for granted: until it is adopted it only computes, writes files and does harm. */
+    ModelRun(ModelApps apps, Notice notice, @Nullable LoadedVolume volume, Listener listener) {
+        this(apps, notice.app(), notice.definition(), volume, Urgency.ORPHAN, listener);
+        this.notice = notice;
+        waitsForState = apps.random.nextBoolean();
+        if (waitsForState && apps.random.chance(0.2)) {
+            traffic.after(upTo(8), () -> {
+                if (isSealed()) {
+                    exit(Exit.INTERRUPTED, "it gave up waiting for its state");
+                }
+            });
+        }
+    }
+
+    private ModelRun(
+            ModelApps apps,
+            AppRef ref,
+            Definition definition,
+            @Nullable LoadedVolume volume,
+            Urgency urgency,
+            Listener listener) {
+        this.apps = apps;
+        this.ref = ref;
+        this.definition = definition;
+        this.volume = volume;
         this.listener = listener;
         fleet = apps.agent.machine().fleet;
         traffic = apps.traffic;
-        files = new RunFiles(apps, app.app());
-        cost = fleet.costOf(app.app().name());
-        release = Release.of(app.definition());
-        idleTimeout = app.definition().idleTimeout().orElse(fleet.workload().idleTimeout());
-        share = apps.agent.machine().hardware().open(cost, app.urgency(), this::killForMemory);
+        files = new RunFiles(apps, ref);
+        cost = fleet.costOf(ref.name());
+        release = Release.of(definition);
+        idleTimeout = definition.idleTimeout().orElse(fleet.workload().idleTimeout());
+        share = apps.agent.machine().hardware().open(cost, urgency, this::killForMemory);
     }
 
     void begin() {
         startingSince = fleet.world().now();
-        trace("starts, to take " + cost.mebibytes() + " MiB");
-        app.readState(state -> fleet.observer().woke(apps.agent, app, ((AppTenure.State.Known) state).bytes()));
+        trace((isSealed() ? "starts early" : "starts") + ", to take " + cost.mebibytes() + " MiB");
+        if (!isSealed()) {
+            readState();
+        }
         traffic.after(upTo(0.05), () -> {
             if (apps.startsFail()) {
                 crash();
-            } else if (!gone && apps.hasImage(app.app(), app.definition())) {
+            } else if (!gone && apps.hasImage(ref, definition)) {
                 execute();
             } else if (!gone) {
                 fetch();
@@ -85,6 +125,35 @@ final class ModelRun implements AppRun {
         if (apps.areReal()) {
             workByItself();
         }
+    }
+
+    private void readState() {
+        tenure().readState(
+                        state -> fleet.observer().woke(apps.agent, tenure(), ((AppTenure.State.Known) state).bytes()));
+    }
+
+    /** It can act from this instant, which is as soon as a guard could let it. */
+    @Override
+    public void adopt(RunTenure tenure, Runnable then) {
+        trace("is adopted");
+        app = tenure;
+        apps.adopted(this);
+        fleet.observer().adopted(apps.agent, requireNonNull(notice), tenure);
+        readState();
+        traffic.execute(() -> {
+            if (!gone) {
+                then.run();
+            }
+        });
+    }
+
+    boolean isSealed() {
+        return app == null;
+    }
+
+    @Nullable
+    Notice notice() {
+        return notice;
     }
 
     /** To the next agent, which hears again how far its start has come. */
@@ -108,7 +177,7 @@ final class ModelRun implements AppRun {
             if (apps.startsFail()) {
                 crash();
             }
-            listens.accept(listening && !gone);
+            listens.accept(listening && !gone && !(waitsForState && isSealed()));
         });
     }
 
@@ -123,7 +192,7 @@ final class ModelRun implements AppRun {
         startingSince = null;
         readyAt = fleet.world().now();
         share.startIsOver();
-        apps.noteReady(app.app());
+        apps.noteReady(ref);
     }
 
     @Override
@@ -198,14 +267,14 @@ final class ModelRun implements AppRun {
     }
 
     RunTenure tenure() {
-        return app;
+        return requireNonNull(app);
     }
 
     /** It is about to be stopped for want of room. */
     void giveWay() {
         trace("gives way");
         if (!ending) {
-            fleet.observer().gaveWay(apps.agent, app.app());
+            fleet.observer().gaveWay(apps.agent, ref);
             ending = true;
         }
     }
@@ -215,7 +284,7 @@ final class ModelRun implements AppRun {
     }
 
     void commitUnasked() {
-        if (apps.areReal()) {
+        if (apps.areReal() && !isSealed()) {
             trace("commits unasked");
             traffic.execute(() -> commit(_ -> {}));
         }
@@ -238,9 +307,9 @@ final class ModelRun implements AppRun {
     private void fetch() {
         fetching = true;
         listener.heldBack(true);
-        apps.fetch(app.app(), app.definition(), failure -> {
+        apps.fetch(ref, definition, failure -> {
             if (failure.isPresent()) {
-                fleet.observer().mayMove(app.app().name());
+                mayMove();
                 exit(Exit.UNAVAILABLE, failure.get());
             } else if (!gone) {
                 listener.heldBack(false);
@@ -252,7 +321,7 @@ final class ModelRun implements AppRun {
     private void execute() {
         fetching = false;
         executing = true;
-        files.mount(app, this::loseVolume);
+        files.mount(volume, definition, this::loseVolume);
         files.writeByChance(0.3);
         startUp(cost.start().isZero() ? 0 : START_STEPS);
         if (!gone) {
@@ -274,8 +343,8 @@ final class ModelRun implements AppRun {
         listening = release.starts();
         switch (release) {
             case CRASHES -> crash();
-            case NEVER_LISTENS -> fleet.observer().mayMove(app.app().name());
-            case JOB, FAILING_JOB -> traffic.after(JobSpec.lengthOf(app.definition()), this::finishJob);
+            case NEVER_LISTENS -> mayMove();
+            case JOB, FAILING_JOB -> traffic.after(JobSpec.lengthOf(definition), this::finishJob);
             case HARMFUL -> fleet.world().timeline().after(apps.random.seconds(1, 5), this::harm);
             case GOOD, MISSING, UNKNOWN -> {}
         }
@@ -285,26 +354,29 @@ final class ModelRun implements AppRun {
         if (release == Release.FAILING_JOB) {
             exit(Exit.OTHER, "exited with status 1");
         } else if (!gone && !ending) {
-            fleet.observer().jobSucceeded(app);
+            fleet.observer().jobSucceeded(tenure());
             exit(Exit.CLEAN, "exited with status 0");
         }
     }
 
     private void harm() {
         if (!gone && apps.agent.process().isAlive() && !fleet.isHarmOver()) {
-            fleet.observer().harmed(apps.agent, app.app());
+            if (isSealed()) {
+                fleet.observer().harmedEarly(apps.agent, requireNonNull(notice));
+            }
+            fleet.observer().harmed(apps.agent, ref);
             apps.agent.machine().powerOff();
         }
     }
 
     private void loseVolume() {
-        fleet.observer().mayMove(app.app().name());
+        mayMove();
         ending = true;
         traffic.after(upTo(0.05), () -> exit(Exit.INTERRUPTED, "its volume has ended"));
     }
 
     private void killForMemory() {
-        fleet.observer().killedForMemory(apps.agent, app.app());
+        fleet.observer().killedForMemory(apps.agent, ref);
         ending = true;
         traffic.execute(() -> exit(Exit.INTERRUPTED, "the kernel killed it, since the box was out of memory"));
     }
@@ -365,7 +437,7 @@ final class ModelRun implements AppRun {
             files.writeByChance(0.5);
             // A deploy that never becomes ready may commit, and its folder then goes with it.
             Runnable shown = startingSince == null ? files.output(fleet.world().now()) : () -> {};
-            apps.commit(app, outcome -> {
+            apps.commit(tenure(), outcome -> {
                 if (outcome == AppTenure.Commit.SAVED) {
                     shown.run();
                 }
@@ -380,7 +452,7 @@ final class ModelRun implements AppRun {
                 && isInUse()
                 && !apps.startsFail()
                 && apps.agent.box().gate().leaseRunning()) {
-            fleet.observer().stoppedInUse(apps.agent, app.slot(), app.app());
+            fleet.observer().stoppedInUse(apps.agent, tenure().slot(), ref);
         }
         ending = true;
     }
@@ -393,22 +465,31 @@ final class ModelRun implements AppRun {
         return traffic.now().isBefore(visitedAt.plus(idleTimeout));
     }
 
+    /** An early run's failure is no reason to. */
+    private void mayMove() {
+        if (!isSealed()) {
+            fleet.observer().mayMove(ref.name());
+        }
+    }
+
     private void crash() {
-        fleet.observer().mayMove(app.app().name());
+        mayMove();
         exit(Exit.OTHER, "exited with status 1");
     }
 
     private void exit(Exit how, String why) {
         if (!gone) {
             trace("is gone: " + why);
-            if (startingSince != null) {
-                fleet.observer().neverReady(app);
+            if (isSealed()) {
+                fleet.observer().lostEarlyRun(apps.agent, requireNonNull(notice), files.written());
+            } else if (startingSince != null) {
+                fleet.observer().neverReady(tenure());
             }
             gone = true;
             files.writeByChance(0.3);
             files.unmount();
             share.close();
-            apps.ended(app.slot(), this);
+            apps.ended(this);
             listener.gone(how, why);
             List.copyOf(inFlight).forEach(request -> request.endAsFailed("the app is gone"));
         }
@@ -418,7 +499,7 @@ final class ModelRun implements AppRun {
         fleet.world()
                 .trace(
                         apps.agent.machine().name(),
-                        () -> "version %d of %s %s".formatted(app.definition().version(), app.app(), what));
+                        () -> "version %d of %s %s".formatted(definition.version(), ref, what));
     }
 
     /** Demo apps take no time. */

@@ -1,7 +1,9 @@
 package lamplighter.simulator.fleet;
 
+import java.util.List;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.routing.Decision;
@@ -50,6 +52,17 @@ public interface Observer {
 
     /** The box expects to take the app over. */
     default void noticed(Agent agent, String app) {}
+    /** An early run has begun. */
+    default void startedEarly(Agent agent, Notice notice) {}
+
+    /** An early run can act from now on. */
+    default void adopted(Agent agent, Notice notice, RunTenure tenure) {}
+
+    /** An early run is gone unadopted, and had made those writes to its volume. */
+    default void lostEarlyRun(Agent agent, Notice notice, List<Long> writes) {}
+
+    /** An early run is about to take its box down. */
+    default void harmedEarly(Agent agent, Notice notice) {}
 
     /** A box has failed to fetch that version's image, since the registry is away. */
     default void couldNotFetch(AppRef app, Definition version) {}

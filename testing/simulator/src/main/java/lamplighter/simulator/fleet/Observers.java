@@ -1,8 +1,10 @@
 package lamplighter.simulator.fleet;
 
 import java.util.Arrays;
+import java.util.List;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.routing.Decision;
@@ -102,6 +104,34 @@ final class Observers implements Observer {
     public void calledUnknown(EdgeMachine edge, String hostname, long sentAt) {
         for (Observer observer : all) {
             observer.calledUnknown(edge, hostname, sentAt);
+        }
+    }
+
+    @Override
+    public void startedEarly(Agent agent, Notice notice) {
+        for (Observer observer : all) {
+            observer.startedEarly(agent, notice);
+        }
+    }
+
+    @Override
+    public void adopted(Agent agent, Notice notice, RunTenure tenure) {
+        for (Observer observer : all) {
+            observer.adopted(agent, notice, tenure);
+        }
+    }
+
+    @Override
+    public void lostEarlyRun(Agent agent, Notice notice, List<Long> writes) {
+        for (Observer observer : all) {
+            observer.lostEarlyRun(agent, notice, writes);
+        }
+    }
+
+    @Override
+    public void harmedEarly(Agent agent, Notice notice) {
+        for (Observer observer : all) {
+            observer.harmedEarly(agent, notice);
         }
     }
 

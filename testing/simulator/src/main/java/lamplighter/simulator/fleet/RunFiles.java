@@ -1,8 +1,10 @@
 package lamplighter.simulator.fleet;
 
+import java.util.ArrayList;
+import java.util.List;
 import lamplighter.apps.LoadedVolume;
-import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /** What one run does with its volume, if it has one, with the checkers watching. */
@@ -14,6 +16,7 @@ public final class RunFiles {
     private final SimulatedFleet fleet;
     private final AppRef app;
     private @Nullable String habit;
+    private final List<Long> written = new ArrayList<>();
     private ModelKeeper.@Nullable Kept volume;
 
     RunFiles(ModelApps apps, AppRef app) {
@@ -22,12 +25,16 @@ public final class RunFiles {
         fleet = apps.agent.machine().fleet;
     }
 
-    void mount(RunTenure run, Runnable endRun) {
-        LoadedVolume loaded = run.volume();
+    /** The numbers of its writes. */
+    List<Long> written() {
+        return List.copyOf(written);
+    }
+
+    void mount(@Nullable LoadedVolume loaded, Definition definition, Runnable endRun) {
         if (loaded != null) {
             volume = apps.agent.keeper().withHandle(loaded.handle());
             volume.mount(endRun);
-            habit = run.definition().keys().get(WRITES);
+            habit = definition.keys().get(WRITES);
         }
     }
 
@@ -45,6 +52,7 @@ public final class RunFiles {
             long number = fleet.nextCount();
             fleet.observer().fileWritten(number, volume.latestWrite());
             volume.write(number);
+            written.add(number);
         }
     }
 
