@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The image of an app in the {@link StartQueue}. A start is given room only once its image is at hand, and only a fetch waits for a
  * registry's turn. So a registry that hangs holds up nothing but the images that it owes.
  *
- * <p>A version that lacks its digest gets it from this fetch, and is not started before the bucket has that.
+ * <p>A version that lacks its digest or its folders gets them from this fetch, and is not started before the bucket has them.
  */
 final class AwaitedImage {
     enum State {
@@ -39,7 +39,7 @@ final class AwaitedImage {
         this.changed = changed;
         pinned = version;
         images = preparer == null ? null : preparer.images();
-        if (images != null && version.lacksDigest()) {
+        if (images != null && version.isIncomplete()) {
             state = State.ABSENT;
         } else if (images != null) {
             state = State.LOOKING;
@@ -68,7 +68,7 @@ final class AwaitedImage {
                         tenure.app(),
                         version,
                         urgency,
-                        found -> pinned = version.lacksDigest() ? found.complete(version) : version,
+                        found -> pinned = version.isIncomplete() ? found.complete(version) : version,
                         failure -> {
                             ended.run();
                             if (failure.isPresent()) {

@@ -86,7 +86,7 @@ final class EarlyRuns implements Arrivals.Listener {
                 && !notice.isRisky()
                 && definition.earlyStart().orElse(BY_DEFAULT)
                 && definition.schedule().isEmpty()
-                && !definition.lacksDigest();
+                && !definition.isIncomplete();
     }
 
     @Override

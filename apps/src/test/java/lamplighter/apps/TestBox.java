@@ -69,6 +69,7 @@ final class TestBox implements Machine, Tenure, Gate {
     boolean runsInsideAgent;
     boolean startsEarly;
     long mostUsed;
+    List<String> imageFolders = List.of();
 
     private final Scheduler clock = world.machine("box");
     final StartQueue starts = new StartQueue(this, clock);
@@ -111,8 +112,8 @@ final class TestBox implements Machine, Tenure, Gate {
                 Urgency urgency,
                 Consumer<ImageLookup.Found> resolved,
                 Consumer<Optional<String>> ended) {
-            if (definition.lacksDigest()) {
-                resolved.accept(new ImageLookup.Found("fetched"));
+            if (definition.isIncomplete()) {
+                resolved.accept(new ImageLookup.Found("fetched", imageFolders));
             }
             fetching("image of ").run(app, definition, urgency, ended);
         }

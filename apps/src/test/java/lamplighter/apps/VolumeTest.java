@@ -355,6 +355,19 @@ class VolumeTest {
     }
 
     @Test
+    void aVersionThatLearnsItsFoldersFromItsImageStartsWithThem() {
+        box.imageFolders = List.of("/data");
+        shop.definition = definition(1, "image", "shop").withFoldersUnread();
+        wake(shop);
+        box.pass(1);
+        assertThat(box.runs).isEmpty();
+
+        shop.unstoredPins.forEach(Runnable::run);
+        box.pass(1);
+        assertThat(box.runs).singleElement().matches(run -> run.tenure.volume() != null);
+    }
+
+    @Test
     void aBoxWithoutContainersRefusesIt() {
         var plain = new TestBox();
         plain.app("shop").definition = shop.definition;

@@ -210,7 +210,7 @@ final class DefinitionChange {
                             "app %1$s was left alone, since %2$s; see 'lamplighter apps show %1$s', and repeat the command if you still mean it"
                                     .formatted(app, overtaken.get())));
         }
-        Definition next = next(state);
+        Definition next = next(state, read.roster());
         // An interrupted command may have left the app in a slot of another class, whatever its keys say.
         boolean needsItsPlace = isForItsBox()
                 || (kind == Kind.SET
@@ -256,14 +256,13 @@ final class DefinitionChange {
     }
 
     /**
-     * Only a box knows what a tag names, which folders an image declares, and whether it can keep any. An app may be created before any
+     * Only a box knows what a tag names, and whether it can keep a volume. An app may be created before any
      * box that it may use runs, or before format 4. It then gets its digest and its folders before its first start.
      */
     private boolean asksForLookup(Roster roster) {
         Definition given = Definition.NONE.with(0, keys);
         boolean mayGetFolders =
-                !keys.getOrDefault(VolumeKeys.FOLDERS, VolumeKeys.OFF).equals(VolumeKeys.OFF)
-                        || (given.digest() != null && given.takesFoldersFromImage());
+                !keys.getOrDefault(VolumeKeys.FOLDERS, VolumeKeys.OFF).equals(VolumeKeys.OFF);
         return (given.lacksDigest() && kind == Kind.SET)
                 || ((given.lacksDigest() || mayGetFolders)
                         && roster.format() == Format.NEWEST
@@ -339,7 +338,7 @@ final class DefinitionChange {
                                 && adopt.app().equals(app.id()));
     }
 
-    private Definition next(SavedState state) {
+    private Definition next(SavedState state, Roster roster) {
         Versions versions = state.versions();
         if (kind != Kind.CREATE && (versions.status() == Versions.Status.LOST || (deploys() && state.lost()))) {
             throw OperatorException.conflict(
@@ -356,7 +355,13 @@ final class DefinitionChange {
         }
         Definition next = versions.current().with(version, keys);
         refusing(() -> DefinitionKeys.checkWhole(next));
-        return next;
+        // An image that is named by its digest needs no registry, so no box is asked about it now.
+        boolean isUnread = !isForItsBox()
+                && roster.format() == Format.NEWEST
+                && keys.containsKey("image")
+                && next.digest() != null
+                && !next.digest().equals(versions.current().digest());
+        return isUnread ? next.withFoldersUnread() : next;
     }
 
     private Definition targetIn(Versions versions) {

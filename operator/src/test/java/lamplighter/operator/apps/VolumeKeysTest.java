@@ -45,12 +45,18 @@ class VolumeKeysTest extends DefinedFleet {
     }
 
     @Test
-    void soDoesANewAppWhoseImageIsNamedByItsDigest() {
-        cluster.imageFolders = List.of("/data");
+    void anImageThatIsNamedByItsDigestGivesThemBeforeItsFirstStart() {
+        Definition named = set("image=shop@sha256:" + "a".repeat(64));
+        assertThat(cluster.lookedUp).isEmpty();
+        assertThat(set("env.A=1").isIncomplete()).isTrue();
 
-        var created = world.await(definitions.create("new", keys("image=shop@sha256:" + "a".repeat(64))));
+        var started = new ArrayList<Definition>();
+        cluster.serving(SHOP).pin(onBox(SHOP).declaring(List.of("/data")), started::add);
+        world.runUntil(() -> !started.isEmpty());
 
-        assertThat(created.versions().current().folders()).containsExactly("/data");
+        assertThat(started).containsExactly(stored().current()).noneMatch(Definition::isIncomplete);
+        assertThat(stored().current().folders()).containsExactly("/data");
+        assertThat(stored().current().digest()).isEqualTo(named.digest());
     }
 
     @Test

@@ -289,7 +289,7 @@ final class HeldDefinitions {
             Versions versions = state.versions();
             if (edit.applyTo(versions).equals(versions)) {
                 Definition next = versions.next();
-                stored.accept(next.version() == found.version() && !next.lacksDigest() ? next : found);
+                stored.accept(next.version() == found.version() && !next.isIncomplete() ? next : found);
                 return;
             } else if (unwritten.stream().noneMatch(one -> one.edit.equals(edit))) {
                 note(edit);

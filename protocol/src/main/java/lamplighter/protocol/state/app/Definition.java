@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 for an app that has never been given one
  * @param digest of its image, so that every run of it has the same code
  * @param imageFolders the folders that its image, and those of the versions before it, declare as a {@code VOLUME}
+ * @param foldersUnread whether its image was named by its digest, and no box has looked into it yet
  */
 public record Definition(
         long version,
         SortedMap<String, String> keys,
         @Nullable String digest,
-        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> imageFolders) {
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> imageFolders,
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersUnread) {
     public static final Definition NONE = new Definition(0, new TreeMap<>());
 
     public Definition {
@@ -39,7 +41,7 @@ public record Definition(
     }
 
     public Definition(long version, SortedMap<String, String> keys, @Nullable String digest) {
-        this(version, keys, digest, List.of());
+        this(version, keys, digest, List.of(), false);
     }
 
     public Definition(long version, SortedMap<String, String> keys) {
@@ -52,7 +54,7 @@ public record Definition(
         changed.putAll(changes);
         changed.values().removeIf(String::isEmpty);
         String image = changes.get("image");
-        return new Definition(next, changed, image == null ? digest : digestIn(image), imageFolders);
+        return new Definition(next, changed, image == null ? digest : digestIn(image), imageFolders, foldersUnread);
     }
 
     private static @Nullable String digestIn(String image) {
@@ -61,7 +63,17 @@ public record Definition(
     }
 
     public Definition pinnedTo(@Nullable String imageDigest) {
-        return new Definition(version, keys, imageDigest, imageFolders);
+        return new Definition(version, keys, imageDigest, imageFolders, foldersUnread);
+    }
+
+    /** It gets its image's folders before its first start. */
+    public Definition withFoldersUnread() {
+        return new Definition(version, keys, digest, imageFolders, takesFoldersFromImage());
+    }
+
+    /** Whether a box must look into its image, and store what it finds, before the version may start. */
+    public boolean isIncomplete() {
+        return lacksDigest() || (foldersUnread && takesFoldersFromImage());
     }
 
     /** With those folders of its image too, unless it does not {@link #takesFoldersFromImage}. */
@@ -72,14 +84,15 @@ public record Definition(
                         version,
                         keys,
                         digest,
-                        VolumeKeys.outermost(Stream.concat(imageFolders.stream(), ofImage.stream())));
+                        VolumeKeys.outermost(Stream.concat(imageFolders.stream(), ofImage.stream())),
+                        false);
     }
 
     /** That earlier version, as the one after this. It keeps this one's volume, since folders belong to the app. */
     public Definition backTo(long next, Definition earlier) {
         var back = new TreeMap<>(Maps.filterKeys(earlier.keys, key -> !VolumeKeys.has(key)));
         back.putAll(Maps.filterKeys(keys, VolumeKeys::has));
-        return new Definition(next, back, earlier.digest, imageFolders);
+        return new Definition(next, back, earlier.digest, imageFolders, false);
     }
 
     /** Whether a box has yet to look up which build its image is. A root folder has no digest. */
@@ -111,7 +124,7 @@ public record Definition(
     Definition placedAs(Definition other) {
         var placed = new TreeMap<>(Maps.filterKeys(runKeys(), key -> !VolumeKeys.has(key)));
         placed.putAll(Maps.filterKeys(other.keys, key -> DefinitionKeys.holdsAtOnce(key) || VolumeKeys.has(key)));
-        return new Definition(version, placed, digest, other.imageFolders);
+        return new Definition(version, placed, digest, other.imageFolders, false);
     }
 
     private Map<String, String> runKeys() {

@@ -283,7 +283,7 @@ public record Versions(
     }
 
     private static Definition withDigestOf(Definition found, Definition version) {
-        return version.lacksDigest() && version.image().equals(found.image())
+        return version.isIncomplete() && version.image().equals(found.image())
                 ? version.pinnedTo(found.digest()).declaring(found.imageFolders())
                 : version;
     }
