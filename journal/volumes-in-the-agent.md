@@ -54,6 +54,19 @@ Nearly every write is still confirmed, since the longer a save waits, the more w
 
 - The simulator found an app that started on a forbidden box, in 1 of 300 seeds. Its constraint had changed during the opening, and only a queued app was barred for that.
 - Every deploy must learn its image's folders, and the first version asked the registry what the tag named now. That was the wrong build, and made a change of one variable depend on the registry.
-  A version that has its digest now asks the box's own copy.
+  A version that has its digest now asks the box's own copy. A `set` by digest must need no registry at all, so it marks the version, and the first start stores its folders as it would a digest.
 - A deploy just after `cluster upgrade` was refused, since the owner's roster was older than the command's. The owner now reads the roster before it refuses.
 - The checker's first complaints were its own mistake. It took a write for unsaved if its writer had never heard of the save, though the heir had read it from the bucket.
+
+## Seven real programs
+
+Each ran unmodified with its image's own folders, on a saturated machine, with one client that wrote about once a second. They went through a deploy, a sleep, a drain, a pause of 40 s, an outage
+of 25 s, and a loss of power. Then every confirmed record was read back.
+
+| | Gitea | Node-RED | Datasette | DokuWiki | WordPress | Radicale | json-server |
+|---|---|---|---|---|---|---|---|
+| confirmed | 41 | 160 | 168 | 175 | 152 | 159 | 214 |
+| lost | 0 | 0 | 0 | 0 | 0 | 0 | 1 |
+
+The lost record was json-server's last, confirmed about 0.1 s before the power went. Its version 0.17.4 starts a write and answers without waiting for it, so the reply came first and no gate could know.
+A save that each write starts would shorten that window from seconds to a put, but would make most replies wait for two.
