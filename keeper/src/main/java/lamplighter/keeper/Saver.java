@@ -76,7 +76,7 @@ final class Saver implements Contents, ObjectSink {
             }
         }
         volume.attach(this, ended);
-        volume.takePeriodicSnapshots();
+        volume.takePeriodicSnapshots(Duration.ofHours(1), tree.progress()::byTheApp);
         planUpkeep();
     }
 

@@ -122,7 +122,7 @@ final class Draft {
     }
 
     /** The next head, with nothing carried yet. */
-    Head cut() {
+    Head cut(StoreTime now) {
         droppedSinceCut.clear();
         if (added.size() + dropped.size() > MOST_CHANGES) {
             if (base != null) {
@@ -137,6 +137,7 @@ final class Draft {
                 last.opening(),
                 last.token(),
                 last.mark().next(),
+                last.madeAt().epochMillis() == 0 ? now : last.madeAt(),
                 serial,
                 new Manifest(base, List.copyOf(added), List.copyOf(dropped)),
                 List.copyOf(snapshots),

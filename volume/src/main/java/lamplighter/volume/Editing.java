@@ -86,7 +86,7 @@ final class Editing {
                     if (replacement != null) {
                         draft.restore(replacement);
                     }
-                    write(draft.cut().carrying(opened.carried()), made);
+                    write(draft.cut(now).carrying(opened.carried()), made);
                 },
                 this::failed);
     }

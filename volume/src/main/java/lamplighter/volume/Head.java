@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the app's, when the volume was opened
  * @param opening rises each time that the volume is opened or edited
+ * @param madeAt when the volume was first saved, and zero until then
  * @param serial that of the opener's next object
  * @param carried objects that may not be in the bucket yet
  */
@@ -26,6 +27,7 @@ record Head(
         int opening,
         long token,
         Mark mark,
+        StoreTime madeAt,
         int serial,
         Manifest manifest,
         List<Snapshot> snapshots,
@@ -33,8 +35,8 @@ record Head(
         byte[] root,
         List<StoredObject> carried) {
     /** What the first opening follows. It is never stored. */
-    static final Head NONE =
-            new Head(0, 0, 0, Mark.NEW, 0, Manifest.EMPTY, List.of(), List.of(), new byte[0], List.of());
+    static final Head NONE = new Head(
+            0, 0, 0, Mark.NEW, new StoreTime(0), 0, Manifest.EMPTY, List.of(), List.of(), new byte[0], List.of());
 
     private static final int FORMAT = 1;
 
@@ -43,15 +45,17 @@ record Head(
     }
 
     Head openedAs(int newOpening, long newGeneration, long newToken) {
-        return new Head(newGeneration, newOpening, newToken, mark.next(), 0, manifest, snapshots, hot, root, carried);
+        return new Head(
+                newGeneration, newOpening, newToken, mark.next(), madeAt, 0, manifest, snapshots, hot, root, carried);
     }
 
     Head carrying(List<StoredObject> objects) {
-        return new Head(generation, opening, token, mark, serial, manifest, snapshots, hot, root, objects);
+        return new Head(generation, opening, token, mark, madeAt, serial, manifest, snapshots, hot, root, objects);
     }
 
+    /** Of its own opening, what has another token is the upload that it has put in place, or a rival's that has lost. */
     boolean isAfter(ObjectId id) {
-        return id.opening() < opening || (id.opening() == opening && id.serial() < serial);
+        return id.opening() < opening || (id.opening() == opening && (id.token() != token || id.serial() < serial));
     }
 
     @Nullable
@@ -67,6 +71,7 @@ record Head(
         out.number(opening);
         out.fixed(token, Long.BYTES);
         out.number(mark.sequence());
+        out.number(madeAt.epochMillis());
         out.number(serial);
         Ids.pack(out, manifest.base() == null ? List.of() : List.of(manifest.base()));
         Ids.pack(out, manifest.added());
@@ -130,6 +135,7 @@ record Head(
         int opening = in.smallNumber();
         long token = ByteBuffer.wrap(in.bytes(Long.BYTES)).getLong();
         var mark = new Mark(in.number());
+        var madeAt = new StoreTime(in.number());
         int serial = in.smallNumber();
         List<ObjectId> base = Ids.unpack(in);
         var manifest = new Manifest(base.isEmpty() ? null : base.getFirst(), Ids.unpack(in), Ids.unpack(in));
@@ -145,7 +151,8 @@ record Head(
         for (ObjectId id : carriedIds) {
             carried.add(new StoredObject(id, in.bytes(StoredObject.storedLength(id))));
         }
-        return new Head(generation, opening, token, mark, serial, manifest, List.copyOf(snapshots), hot, root, carried);
+        return new Head(
+                generation, opening, token, mark, madeAt, serial, manifest, List.copyOf(snapshots), hot, root, carried);
     }
 
     private static int checksum(byte[] body) {

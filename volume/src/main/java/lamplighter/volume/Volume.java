@@ -2,12 +2,12 @@ package lamplighter.volume;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Scope;
@@ -66,8 +66,9 @@ public final class Volume implements Version {
     private StoreTime storeTime;
     private LocalTick storeTimeAt;
     private long saved;
-    /** Null if it takes none. */
-    private @Nullable StoreTime periodicSnapshotsFrom;
+    private LongSupplier appsChanges = () -> 0;
+    private long appsChangesCut;
+    private Duration periodicSnapshotsAfter = Duration.ZERO;
 
     private boolean saving;
     private @Nullable Save awaitingUploads;
@@ -121,11 +122,13 @@ public final class Volume implements Version {
     /**
      * From now on, a save that changes the volume first keeps the version before it, if no hourly or daily snapshot is recent. Taken after
      * the change, a snapshot would miss the last work before a long quiet, and have the accident that ends it.
+     *
+     * @param firstAfter how old the volume must be
+     * @param byTheApp counts the changes that are not upkeep
      */
-    public void takePeriodicSnapshots() {
-        boolean isNew = acknowledged.root().length == 0;
-        periodicSnapshotsFrom =
-                new StoreTime(isNew ? now().epochMillis() + Duration.ofHours(1).toMillis() : 0);
+    public void takePeriodicSnapshots(Duration firstAfter, LongSupplier byTheApp) {
+        appsChanges = byTheApp;
+        periodicSnapshotsAfter = firstAfter;
     }
 
     /** Makes an object, and starts to upload it. Every head from the next on names it, until it is dropped. */
@@ -313,7 +316,7 @@ public final class Volume implements Version {
         long changes = 0;
         if (contents != null) {
             byte[] root = contents.root();
-            keepPeriodically(root);
+            keepPeriodically();
             draft.describe(root, contents.hot());
             changes = contents.changes();
         }
@@ -322,7 +325,7 @@ public final class Volume implements Version {
             ordersUnderWay.add(
                     refusal == null ? order.reply() : _ -> order.reply().accept(new SaveResult.Refused(refusal)));
         }
-        Head head = draft.cut();
+        Head head = draft.cut(now());
         Set<ObjectId> garbage = draft.takeGarbage();
         List<StoredObject> unsent = uploads.neededBySaves();
         unsent.removeIf(object -> garbage.contains(object.id()));
@@ -330,11 +333,13 @@ public final class Volume implements Version {
         sendIfReady();
     }
 
-    private void keepPeriodically(byte[] nextRoot) {
+    private void keepPeriodically() {
         StoreTime now = now();
-        if (periodicSnapshotsFrom != null
-                && !now.since(periodicSnapshotsFrom).isNegative()
-                && !Arrays.equals(nextRoot, root())) {
+        long before = appsChangesCut;
+        appsChangesCut = appsChanges.getAsLong();
+        if (appsChangesCut > before
+                && root().length > 0
+                && now.since(acknowledged.madeAt()).abs().compareTo(periodicSnapshotsAfter) >= 0) {
             Retention.periodicAt(now, snapshots()).ifPresent(snapshot -> draft.keepLastCut(snapshot, now));
         }
     }

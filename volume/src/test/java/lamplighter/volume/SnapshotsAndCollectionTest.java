@@ -55,8 +55,9 @@ class SnapshotsAndCollectionTest {
 
     @Test
     void whileAVolumeChangesEachHourAndEachDayKeepTheVersionBeforeTheirFirstChange() {
-        owner.volume.takePeriodicSnapshots();
+        owner.volume.takePeriodicSnapshots(Duration.ofHours(1), owner::changes);
         ObjectId last = owner.add(10);
+        owner.save("early in hour 0");
         owner.save("hour 0");
         assertThat(owner.volume.snapshots()).isEmpty();
 
@@ -81,6 +82,20 @@ class SnapshotsAndCollectionTest {
                 .contains("daily of hour 24")
                 .endsWith("hourly of hour 29");
         assertThat(yard.storedObjects()).hasSize(2 * 26 + 1);
+    }
+
+    @Test
+    void whatAnEditThatLostToAnOpeningHasLeftIsCollected() {
+        owner.save("one");
+        View seen = yard.view();
+        yard.owner(2);
+
+        EditResult lost =
+                yard.await(reply -> yard.store().edit(seen, VolumeEdit.taking("late"), new StoreTime(0), reply));
+        yard.world.runFor(ofMinutes(2));
+
+        assertThat(lost).isEqualTo(new EditResult.Overtaken());
+        assertThat(yard.storedObjects()).isEmpty();
     }
 
     @Test

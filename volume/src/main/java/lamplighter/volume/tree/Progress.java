@@ -11,6 +11,7 @@ public final class Progress {
     private List<Glob> lazy = List.of();
     private long due;
     private long written;
+    private long upkeep;
 
     private enum Urgency {
         /** SQLite makes it again. It goes with the next save, and causes none. */
@@ -26,6 +27,11 @@ public final class Progress {
         return due;
     }
 
+    /** Those of them that are not upkeep. */
+    public long byTheApp() {
+        return due - upkeep;
+    }
+
     /** What {@link #due} was after the last change that output waits for. */
     public long written() {
         return written;
@@ -38,6 +44,7 @@ public final class Progress {
 
     /** Counts a change to how the tree is stored, which the app cannot see. */
     public void countUpkeep() {
+        upkeep++;
         due++;
     }
 

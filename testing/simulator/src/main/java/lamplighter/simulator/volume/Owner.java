@@ -165,7 +165,7 @@ final class Owner extends Actor implements Contents {
             }
         });
         if (workload.until() > 0) {
-            volume().takePeriodicSnapshots();
+            volume().takePeriodicSnapshots(Duration.ZERO, this::changes);
         }
         Set<ObjectId> used = Set.copyOf(tree.blocks().values());
         List.copyOf(volume().objects()).stream()
