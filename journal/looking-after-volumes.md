@@ -1,0 +1,58 @@
+# Looking after volumes
+
+**Problem.** Operators must snapshot, restore, import, back up and delete a volume while its app runs. Any command may be paused or killed, and so may the app's box. The
+[protocol](volume-protocol.md) lets only an opener write the head, and a collector deletes whatever a head has left behind. A busy app replaces the head about 15 times a second.
+
+## The decisions
+
+| question | chosen | instead of | why |
+|---|---|---|---|
+| Who changes the head | The owner, if it has the volume open. Otherwise the command, on the head that it read before it asked the owner. | Always the command | It would end the app's run for a snapshot, and a read and a put take longer than a busy app leaves between saves. |
+| | | Always the owner | A stopped fleet has none, and an order that meets a claim is dropped. |
+| How the command learns the outcome | From the head: every edit lists a snapshot with the command's id | An answer in the binding | The snapshot is in the same put, so it also makes a repeat harmless, and is the way to undo. |
+| Where an upload waits | In the volume, under an opening 1,024 ahead | A new volume, and a change of the app's record | The snapshots, among them the one to undo it, would stay with the old volume. |
+| | | A reservation in the head | To write it would shut the owner out, and a killed command's would need a timer. |
+| Hourly snapshots | Of the version before the hour's first change | Of the version after it | After a long quiet, that would miss the last work and have the accident. It needs no timer either. |
+| Retention | A count for each kind | An age | Counts add up to the 64 that a head lists, and a volume that seldom changes keeps its history for longer. |
+| A consistent copy | Follow the head, keeping the objects that versions share. Ask for a snapshot after three misses. | Always a snapshot | A backup would write for every app, and could not use a key that only reads. |
+| A backup's form | The root and its objects, as stored | A tar archive | A copy that is overtaken would have to begin again. |
+| Objects that are restored | New names, and a new index | Their old names | A delete of the old name may still be on its way. |
+| Export | Fetch to a temporary file first | Stream from the bucket | A database that was written at random would fetch each object up to 256 times, and a pipe cannot begin again. |
+| Reading tar | Our own reader and writer | Commons Compress | By its documentation and our memory of it, not by trial: it takes an archive that is cut between two members for whole, turns names into text, and writes no holes. |
+| Deletion | A note in the bucket, written before the app's record is dropped | A step of the app's row in the catalog | A `volume-bucket` that is away would hold the app's hostnames, and the row would have to last for the late sweeps. |
+| | | Sweeping every volume that has no app | A restore of an older backup would then delete the newer customers' files. |
+| One app's restore | Stop it by marking it as awaiting an operator | Swap its parts while it runs | New code would migrate the old database in between. |
+
+All the alternatives lost on paper. One design was built and removed: owners restored through their own draft, until e616c6cd. An edit does the same for both owners and commands.
+
+## How it was checked
+
+`volume.pml` got an operator, and `sweep.pml` is new. Without each safeguard, whose flag begins with `WITHOUT_`, Spin finds a counterexample:
+
+| flag | what it prevents |
+|---|---|
+| `A_CONDITIONAL_EDIT` | A paused command replaces confirmed saves, and its snapshot lacks them. |
+| `REFUSING_AN_OVERTAKEN_UPLOAD` | The head names an upload that collectors have been let at. |
+| `LISTING_BEFORE_THE_CATALOG`, `A_RUNNING_FLEET` | A sweep finds the app gone, and then the volume that a restore has just made. |
+| `A_NEW_VOLUME_AFTER_A_NOTE` | A restore writes to a volume that a paused sweep then deletes. |
+| `KEEPING_A_NOTE_FOR_OLD_VOLUMES` | The same, after another sweep has found the app restored and removed the note. |
+
+## What was wrong at first
+
+- **The last row above.** The code removed a restored app's note after an hour. The model found that in 18 steps, once notes could go.
+- **An edit that lost to an opening left its objects until the next one.** Both had the same number, and the collector went by serials alone. That failed `NothingLeft` in 3 of 6,000 fresh seeds.
+  The collector now also takes what has the head's opening and another token.
+- **A volume that was minutes old got a daily snapshot** at its second opening, which kept what its app then deleted. A test of the keeper caught it. The first guess was that cleaning had caused the snapshot. It could have, so only the app's own
+  changes count now, but that was not the cause. The head now says when the volume was made, and its first hour has no periodic snapshot.
+
+## What it costs
+
+No figures yet.
+
+## What remains
+
+- A killed import's objects stay until the next import, 1,024 more openings, or the app's deletion.
+- While a deletion's note lasts, a restore of the whole fleet gives that app a new volume, even if the app has been restored meanwhile. The one that it had is kept, but no snapshot leads to it.
+- `volumes restore` needs the head and its list of objects. If either is lost, only a backup or an import helps.
+- A restore of the whole fleet uploads every volume while the fleet is stopped, even those that have not changed.
+- `export` and `import` have no call in the API, whose bodies are limited to 64 KiB.
