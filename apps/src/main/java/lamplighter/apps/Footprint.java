@@ -121,7 +121,8 @@ final class Footprint {
             double waited = Spans.seconds(usage.waitedForCore().minus(last.waitedForCore())) / Spans.seconds(gap);
             double weight = Math.min(1, Spans.seconds(gap) / Spans.seconds(Spans.min(CPU_SPAN, now.since(readyAt))));
             cores = cores == null ? lately : cores + weight * (lately - cores);
-            wantedCores += weight * (lately + waited - wantedCores);
+            // A run that has just become busy reports all the waits of its quiet time at once.
+            wantedCores += weight * (Math.min(2, lately + waited) - wantedCores);
         }
         if (now.isBefore(readyAt.plus(WARM_UP))) {
             peakInStart = Math.max(peakInStart, usage.memoryBytes());

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * misses what exits between two readings, and counts memory that they share once for each.
  */
 final class RunMeter {
+    /** Most runs use less between two readings. Their waits matter to nobody, and each file costs a read. */
+    private static final long BUSY_NANOS = 10_000_000;
+
     private final Members members;
     private final @Nullable Cgroup cgroup;
     private volatile RunUsage usage = RunUsage.UNKNOWN;
@@ -45,8 +48,11 @@ final class RunMeter {
                 .findFirst()
                 .orElseGet(() ->
                         processes().stream().mapToLong(ProcessStat::cpuNanos).sum());
+        boolean wantsCpu = isStarting || cpu - usage.cpu().toNanos() >= BUSY_NANOS;
         usage = new RunUsage(
-                atLeast(usage.cpu(), cpu), atLeast(usage.waitedForCore(), waitedNanos(isStarting)), memory());
+                atLeast(usage.cpu(), cpu),
+                atLeast(usage.waitedForCore(), wantsCpu ? waitedNanos(isStarting) : 0),
+                memory());
     }
 
     private static Duration atLeast(Duration before, long nanos) {
