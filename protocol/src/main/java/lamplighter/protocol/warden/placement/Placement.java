@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The one function that places (rule 19): rendezvous hashing with bounded loads. Of the boxes that its class allows, a slot goes to
  * the one that it ranks highest among those with the least {@linkplain #objection objection}. Orphans, standbys, drains, spills,
  * failed starts and rebalancing all ask it, so none undoes another. An orphan goes to its {@linkplain Dealing standing heir}, unless there
- * is a graver concern about that box than about the best.
+ * is a graver concern about that box than about the best, or it is too busy to start the orphan soon.
  *
  * <p>An instance is one decision: it counts each choice towards the next. The result depends on the loads at the time, so a warden
  * works it out once and records it in the roster.
@@ -42,6 +42,9 @@ public final class Placement {
 
     /** Starts that end less than this apart are as good as each other. */
     private static final long LATE_STEP_MILLIS = 250;
+
+    /** About what it takes to fetch an image. */
+    private static final long A_FETCH_MILLIS = 4000;
 
     /** In a large fleet, an orphan weighs about this many boxes, those that it ranks highest, and the rest only if none will do. */
     private static final int ENOUGH_TO_CHOOSE_FROM = 64;
@@ -196,8 +199,15 @@ public final class Placement {
         return standing >= 0
                         && open.test(standing)
                         && graveConcerns(need, among, standing) <= graveConcerns(need, among, best)
+                        && !(dark && isTooBusyFor(need, among.seats.get(standing), among.seats.get(best)))
                 ? standing
                 : best;
+    }
+
+    /** Owners deal their slots by the cost of starts alone, since they do not know the load of other boxes. */
+    private static boolean isTooBusyFor(Need need, Seat standing, Seat other) {
+        return standing.isBusy()
+                && standing.startsEndWith(need.cost()) > other.startsEndWith(need.cost()) + A_FETCH_MILLIS;
     }
 
     private int byLoad(Need need, boolean dark, Shares among, IntPredicate open) {

@@ -115,11 +115,21 @@ final class Seat {
         return arrivingMillis;
     }
 
-    /** By how much the last of its starts would end later than that, with these too. Not at all while it has a core for each. */
+    /** By how much the last of its starts would end later than that, with these too. Not at all while it has a core for each, and is not busy. */
     long lateWith(Cost cost, long fairMillis) {
-        return limits.milliCores() == 0 || arriving < cores()
+        return limits.milliCores() == 0 || (arriving < cores() && !isBusy())
                 ? 0
-                : Math.max(0, Math.round((arrivingMillis + startMillis(cost)) / freeCores()) - fairMillis);
+                : Math.max(0, startsEndWith(cost) - fairMillis);
+    }
+
+    /** In how many milliseconds the last of its starts would have had its CPU, with these too. */
+    long startsEndWith(Cost cost) {
+        return Math.round((arrivingMillis + startMillis(cost)) / freeCores());
+    }
+
+    /** Whether its apps leave so little that even a lone start would take twice its time. */
+    boolean isBusy() {
+        return freeCores() < 0.5;
     }
 
     /** What its apps leave for starts, which get a share even of a core that is busy. */

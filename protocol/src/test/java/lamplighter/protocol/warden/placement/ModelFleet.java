@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Measure;
+import lamplighter.protocol.state.beat.Readiness;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.roster.Change;
@@ -58,6 +60,7 @@ final class ModelFleet {
     final List<Roster.Move> moves = new ArrayList<>();
 
     final Map<Integer, Starts> starts = new HashMap<>();
+    final SortedMap<Integer, Integer> standingHeirs = new TreeMap<>();
     final Loads loads = new Loads(this::now);
     Roster roster;
     int startSeconds = 1;
@@ -199,7 +202,7 @@ final class ModelFleet {
                             1,
                             Sequences.of(roster.floor(), held),
                             false,
-                            null));
+                            new Readiness(standingHeirs, List.of(), List.of())));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import lamplighter.protocol.Fleets;
@@ -66,6 +67,27 @@ class PlacementByCostTest {
         assertThat(fleet.uses(Measure.MEMORY).getAverage()).isGreaterThan(0.88 * ModelFleet.SIZE.mebibytes());
         assertThat(fleet.roster.movesSince(before)).allMatch(move -> move.from() % 3 == 0);
         assertThat(fleet.uses(Measure.MEMORY).getMax()).isLessThanOrEqualTo(ModelFleet.SIZE.mebibytes());
+    }
+
+    /** At a fifth of a core, the costly start would take 15 s, and the cheap one a second. */
+    @Test
+    void aStandingHeirThatIsBusyGetsOnlyOrphansThatStartCheaply() {
+        var fleet = new ModelFleet(placed(3, 30));
+        Roster roster = fleet.roster;
+        IntFunction<int[]> slotsOf = box -> IntStream.range(0, 30)
+                .filter(slot -> roster.heirNumber(slot) == box)
+                .toArray();
+        fleet.run(slotsOf.apply(2)[0], 50, 800);
+        int costly = slotsOf.apply(1)[0];
+        int cheap = slotsOf.apply(1)[1];
+        fleet.run(costly, 50, 5).startMillis = 3000;
+        fleet.run(cheap, 50, 5).startMillis = 200;
+        fleet.standingHeirs.putAll(Map.of(costly, 2, cheap, 2));
+
+        fleet.change(leaving(roster, List.of(roster.member(1))));
+
+        assertThat(fleet.roster.heirNumber(costly)).isEqualTo(3);
+        assertThat(fleet.roster.heirNumber(cheap)).isEqualTo(2);
     }
 
     @Test
