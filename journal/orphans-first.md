@@ -40,9 +40,7 @@ A box says `recovering` from when it learns that a dead box has left it apps unt
 | 20, one at a time (0.6.1) | 0 of 6,128 | 0.7 s | 27.5 and 37.8 s (L35) | 40.5 s (L6) |
 | 400 (0e66007c) | **2,101** of 4,592 | 17.8 s | 21.3 and 27.6 s (L37) | 25.7 s (L32), with the fetch still at 20 |
 | 100 for each busy neighbour | **493** of 4,869 | 14.6 s | 22.1 and 29.5 s (L30) | |
-| **25 for each busy server, and 100 for each hog** | NB_FINAL | 8.5 s (L40), with shared layers and earlier notice too |
-
-The third row's code was `CpuShares` with the count of `OrphansShare`'s `likeTheBusiest` for its weight.
+| **25 for each busy server, and 100 for each hog** | 0 of 6,933 | 6.5 s | 32.3 and 43.2 s (L106) | 8.5 s (L40), with shared layers and earlier notice too |
 
 A neighbour that serves requests needs its CPU, and a fleet at four fifths of its peak can spare only a fifth. An app that computes for nobody takes whatever there is, and loses no request by getting less.
 So `OrphansShare` tells them apart: a **hog** always wants a core, and has no request in flight. A server that has fallen behind always wants a core too. Counting it would make each orphan raise the weight of the next (rule 27).
@@ -75,10 +73,15 @@ Eight boxes of one core serve 72 containers at 3,000 requests a second, and five
 |---|---|---|---|
 | Before (L75) | 18 of 165 | 13.9 s; the run's length | 47,514 |
 | With the queue, and weights of 400 (L55) | 0 of 174 | 12.4; 29.9 s | 16,491 |
-PEAK_FINAL
+| With the final weights, standing heirs and early runs (L104) | 12 of 168 | 13.0 s; the run's length | 5,140 |
+| And a costly orphan passes a busy standing heir (L77) | 3 of 183 | 12.9 s; the run's length | 3,976 |
+
+Other work shared the boxes' cores in all four. "Never back" means not within 29 s of the last death, when the traffic ends. In the last row that is one app, which was back 6 s later, behind five other orphans on its heir.
+In the third, the box with the hottest app was the standing heir of three costly orphans, and one of their starts took 32 s. So placement now compares when the starts would end, wherever a box has under half a core free.
+The run with heavier weights brought every orphan back in time, and failed four times as many bystanders' requests.
 
 That rate is past the fleet's peak. The hottest app gets more writes than it can commit one by one, and failed some before any death. At the end three boxes carry everything, since those that have come back are on probation.
-So the fleet sheds, and the figure to read is the first.
+So the fleet must shed. Deaths at four fifths of a measured peak have not been run with these changes.
 
 The agent of the hottest box took half of its core, which placement took for free. `RelayCost` now counts it as the CPU of the apps whose requests it relays. No run shows what that gains by itself.
 
