@@ -69,4 +69,5 @@ of 25 s, and a loss of power. Then every confirmed record was read back.
 | lost | 0 | 0 | 0 | 0 | 0 | 0 | 1 |
 
 The lost record was json-server's last, confirmed about 0.1 s before the power went. Its version 0.17.4 starts a write and answers without waiting for it, so the reply came first and no gate could know.
-A save that each write starts would shorten that window from seconds to a put, but would make most replies wait for two.
+A save that each write starts would shorten that window from seconds to a put, but would make most replies wait for two. So a save now follows 20 ms after an app's last request has ended,
+if it has written since. The trial was not repeated with that.

@@ -3,6 +3,7 @@ package lamplighter.apps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -25,6 +26,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** An object that is missing may be found so only by a run, so each try may cost a start. */
     private static final Duration LOSS_STANDS_FOR = Duration.ofSeconds(10);
 
+    private static final Duration LATE_WRITES_WITHIN = Duration.ofMillis(20);
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(5);
     private static final Duration STUCK_AFTER = Duration.ofSeconds(10);
 
@@ -55,6 +57,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     private long recorded;
 
     private boolean owesMark;
+    private boolean looksSoon;
     private boolean awaitsVerdict;
     private boolean isInUse;
     private boolean isReleased;
@@ -199,6 +202,22 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     boolean awaitsVerdict() {
         return awaitsVerdict;
+    }
+
+    /**
+     * Its run has answered its last request. Some programs write just after they answer, and no gate can wait for that. A save that
+     * follows at once narrows what a crash can take, and the next reply would have needed it anyway.
+     */
+    void fellIdle(BooleanSupplier isBusy) {
+        if (isInUse && !looksSoon) {
+            looksSoon = true;
+            traffic.after(LATE_WRITES_WITHIN, () -> {
+                looksSoon = false;
+                if (isInUse && loaded != null && !isBusy.getAsBoolean()) {
+                    loaded.saveWritten();
+                }
+            });
+        }
     }
 
     /** About once a second. */

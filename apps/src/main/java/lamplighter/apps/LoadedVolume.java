@@ -204,6 +204,12 @@ public final class LoadedVolume {
         return await(() -> saved >= changes, outcome);
     }
 
+    /** Has what was written so far saved, though nothing waits for that. */
+    void saveWritten() {
+        wanted = Math.max(wanted, written());
+        askForSave();
+    }
+
     void awaitLoaded(Consumer<Boolean> outcome) {
         var _ = await(() -> state != State.LOADING && state != State.ENDED, outcome);
     }

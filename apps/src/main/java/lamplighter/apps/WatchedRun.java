@@ -189,6 +189,9 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         }
         activity.used();
         unfinished().ended(request);
+        if (forwarded.isEmpty()) {
+            app.volume.fellIdle(this::hasRequests);
+        }
         boolean unanswered = !request.hasReply() || request.isBadGateway();
         if (unanswered) {
             hangs().givenUp();

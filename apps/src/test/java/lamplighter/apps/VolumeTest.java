@@ -87,6 +87,15 @@ class VolumeTest {
     }
 
     @Test
+    void aWriteJustAfterAReplyIsSavedAtOnce() {
+        wake(shop);
+        var _ = get().thenRun(files()::write);
+        box.pass(0.1);
+
+        assertThat(files().saved()).isOne();
+    }
+
+    @Test
     void aReplyThatIsHeldForTwentySecondsFails() {
         wake(shop);
         keeper.isAway = true;
