@@ -18,6 +18,9 @@ import lamplighter.protocol.state.roster.Member;
 final class TakerBeats {
     private static final Duration GAP = Duration.ofSeconds(1);
 
+    /** Starts that used every moment of the taker's cores would queue at the first delay. */
+    private static final double SLACK = 2;
+
     private final Context context;
     private final Budget budget;
     private final Map<Integer, CompletableFuture<Optional<Beat>>> byMember = new HashMap<>();
@@ -35,7 +38,7 @@ final class TakerBeats {
         busyUntil.values().removeIf(until -> until.isBefore(context.now()));
         LocalTick turn = busyUntil.getOrDefault(taker.number(), context.now());
         double cores = Math.max(1, taker.profile().capacity().milliCores() / 1000.0);
-        busyUntil.put(taker.number(), turn.plus(Spans.times(cpu, 1 / cores)));
+        busyUntil.put(taker.number(), turn.plus(Spans.times(cpu, SLACK / cores)));
         return turn;
     }
 
