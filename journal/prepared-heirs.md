@@ -20,6 +20,43 @@ A warden reads that beat before any seal in any case, and `Placement` prefers th
 **Takers** (`TakerWait`). The taker's beat says which apps it has prepared, and the owner reads that about once a second while it serves on. This goes through the bucket, so it needs no edge.
 An app that leaves a shared slot has no taker in the roster, so its mover gives the next slot an order to prepare (`TakerPreparation`).
 
+## What each part gains
+
+All of this is simulated, with one seed. The simulator had no early starts yet, so notice gains no dark time in it.
+
+**Deaths.** 30 boxes of one core in three pools have 900 containers, which start in 0.3 to 7 s and take 0.1 to 2 s to fetch. Six boxes die in turn, and each comes back.
+
+| | notice before the seal: p10; p50 | orphans whose heir lacked the image at the death | heirs for one death, median |
+|---|---|---|---|
+| Neither | 2.8 s; 3.2 s | 198 of 199 | 23 |
+| Alarms alone | 5.0 s; 5.8 s | 194 of 196 | 18 |
+| Standing heirs, and alarms on a missed beat only | 3.9 s; 4.2 s | 1 of 191 | 20 |
+| Both | 4.5 s; 5.8 s | 1 of 192 | 20 |
+
+Twenty is every box outside the dead one's pool. That costs three heirs, and the longest dark time was 14.8 s with it and 14.5 s without. Both are the lease plus the slowest start.
+An edge notices only a box that it has requests for, which is why the p10 varies.
+
+**Planned moves.** One box of six, with 12 apps, leaves just after an empty box has joined. Each app has ten visitors a second. The figures are the median and the longest of each app's worst wait, beyond its own start.
+
+| | drain | drain, 40 s more for a fetch | SIGTERM | SIGTERM, 40 s more for a fetch |
+|---|---|---|---|---|
+| A fixed 3 s | 0.4; 1.4 s | 41; 43 s | 5.3; 10 s | 44; 48 s, and 114 requests failed |
+| Waiting for the taker | 0.4; 0.9 s | 0.5; 1.1 s | 5.6; 12 s | 3.0; 5.6 s |
+| and sending it starts for all of its core | the same | the same | 2.6; 5.0 s | 2.1; 3.3 s |
+| **and for half of its core** | the same | the same | **0.65; 1.1 s** | **0.75; 2.0 s** |
+
+The guess was that the image was the whole wait. But a box that shuts down gave all its apps to the empty box at once, and they queued for its one core. Wardens already pace a drain.
+Pacing made that shutdown take 21 s in place of 4. The target is 0.7 s, which the slowest apps still miss.
+
+**Requests.** 600 boxes have 40,000 apps, of which 3,000 are awake and 120 have images of their own. Commits and writes of pages are left out.
+
+| requests a second | quiet | with a death each second |
+|---|---|---|
+| No alarms or standing heirs | 498 | 580 |
+| Both | 499 | 566 |
+
+Both rows miss the targets of 480 and 560. What the quiet fleet spends beyond its beats was not traced.
+
 ## Options that lost on paper
 
 None of these was built.

@@ -102,7 +102,8 @@ public final class Alarms {
                     || (beat != null && beat.admitted() > 0 && beat.load().readiness() == null);
             if (hasNothingToPrepare || falseAt.containsKey(member.number())) {
                 continue;
-            } else if (observed.isRead()) {
+            }
+            if (observed.isRead()) {
                 raised.add(member.number());
             } else {
                 scanner.read(observed);
