@@ -156,11 +156,6 @@ class FaultsTest extends WithMachine {
 
     @Test
     void aFileThatWasDeletedWhileOpenStaysReadableAndIsThenCollected() throws IOException {
-        // The hour's snapshot is taken at the first change of a second opening, and would keep the file.
-        machine.open("shop").mount().close();
-        TestVolume earlier = machine.open("shop").mount();
-        earlier.run("touch a");
-        earlier.close();
         String sum = fill("shop");
         TestVolume volume = machine.open("shop").mount();
         machine.sandbox.run("mkfifo go");

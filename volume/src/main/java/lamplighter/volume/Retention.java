@@ -46,12 +46,13 @@ public enum Retention {
         });
     }
 
-    /** The id of the hourly or daily snapshot that must precede a change made now, if one must. */
-    static Optional<String> periodicAt(StoreTime now, List<Snapshot> snapshots) {
+    /** The id of the hourly or daily snapshot that must precede a change made now, if one must. The mark keeps an id from being used twice. */
+    static Optional<String> periodicAt(StoreTime now, Mark mark, List<Snapshot> snapshots) {
         String time = Instant.ofEpochMilli(now.epochMillis())
-                .truncatedTo(ChronoUnit.SECONDS)
-                .toString()
-                .replaceAll("[-:]", "");
+                        .truncatedTo(ChronoUnit.SECONDS)
+                        .toString()
+                        .replaceAll("[-:]", "")
+                + "-" + mark.sequence();
         Duration hour = Duration.ofHours(1);
         if (!DAILY.wasTaken(Duration.ofDays(1), now, snapshots)) {
             return Optional.of(DAILY.id(time));

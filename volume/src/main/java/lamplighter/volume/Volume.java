@@ -340,7 +340,7 @@ public final class Volume implements Version {
         if (appsChangesCut > before
                 && root().length > 0
                 && now.since(acknowledged.madeAt()).abs().compareTo(periodicSnapshotsAfter) >= 0) {
-            Retention.periodicAt(now, snapshots()).ifPresent(snapshot -> draft.keepLastCut(snapshot, now));
+            Retention.periodicAt(now, mark(), snapshots()).ifPresent(snapshot -> draft.keepLastCut(snapshot, now));
         }
     }
 
