@@ -42,12 +42,25 @@ All the alternatives lost on paper. One design was built and removed: owners res
 - **The last row above.** The code removed a restored app's note after an hour. The model found that in 18 steps, once notes could go.
 - **An edit that lost to an opening left its objects until the next one.** Both had the same number, and the collector went by serials alone. That failed `NothingLeft` in 3 of 6,000 fresh seeds.
   The collector now also takes what has the head's opening and another token.
+- **A periodic snapshot was named by its second alone.** In one fresh seed an owner dropped one and took another of the same id, under a reader. The id now has the count of heads too.
 - **A volume that was minutes old got a daily snapshot** at its second opening, which kept what its app then deleted. A test of the keeper caught it. The first guess was that cleaning had caused the snapshot. It could have, so only the app's own
   changes count now, but that was not the cause. The head now says when the volume was made, and its first hour has no periodic snapshot.
 
 ## What it costs
 
-No figures yet.
+These copy one file of 1 GiB, over plain HTTP, to and from the stand-in store at its reference profile. Each is one run, with no start-up cache, while other work kept the
+32 cores at a load of 60 to 110. So go by the CPU, and read the times as upper bounds.
+
+| | calls on one thread, at a load of 107 | on four, at a load of 70 |
+|---|---|---|
+| `volumes import` | 20.6 s; 13.4 s of CPU | 15.8 s; 14.0 s |
+| `restore --app` | 22.6 s; 15.3 s | 12.9 s; 14.1 s |
+| `volumes export` | 12.1 s; 12.1 s | 6.7 s; 11.5 s |
+| `backup` | 13.1 s; 10.7 s | 5.3 s; 9.4 s |
+
+In an import, the threads that call the bucket took 5.3 s of CPU together, since each put is hashed for its checksum and again for its signature. One thread would thus stop near 200 MiB/s.
+The thread that unpacks took 1.5 s, which allows about 700 MiB/s. Most of the rest is the JVM's start and its compiler. With four threads each was a tenth busy, and the stand-in store was
+the limit. Neither a real link nor 10 GiB was measured. The heap was capped at 512 MiB.
 
 ## What remains
 

@@ -23,7 +23,8 @@ public final class BackupCommand extends ReportingCommand {
     protected int run() {
         var archive = FolderArchive.create(folder);
         Backup.Result result = await(_ -> OldBackup.run(node().wholeBucket(), config().bucket(), archive, progress()))
-                .orElseGet(() -> await(context -> Backup.run(context, config().bucket(), archive, progress())));
+                .orElseGet(() ->
+                        await(context -> Backup.run(forVolumes(context), config().bucket(), archive, progress())));
         archive.sync();
         var json = object().put("taken", result.at().toString())
                 .put("hostnames", result.hostnames())

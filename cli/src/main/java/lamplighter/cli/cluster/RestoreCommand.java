@@ -85,8 +85,8 @@ public final class RestoreCommand extends RecoveringCommand {
         Restore restore = Restore.of(archive, progress()).checkingKeys(!skipKeyCheck);
         progress().clear();
         prepareBucket();
-        Restore.Result result = await(context ->
-                restore.into(config().bucket(), node().buckets(), purpose).run(context, riders(), progress()));
+        Restore.Result result = await(context -> restore.into(config().bucket(), node().buckets(), purpose)
+                .run(forVolumes(context), riders(), progress()));
         report(
                 rehearsal ? "Made a rehearsal of" : "Restored",
                 result.recovery(),
@@ -100,7 +100,7 @@ public final class RestoreCommand extends RecoveringCommand {
     private int restoreApp(Archive archive, String name) {
         var restore = new AppRestore(archive, name, progress());
         AppRestore.Result result = operate(operator -> restore.run(
-                operator.context(),
+                forVolumes(operator.context()),
                 operator.changes(),
                 requireNonNullElse(newName, name),
                 sourceIsGone,

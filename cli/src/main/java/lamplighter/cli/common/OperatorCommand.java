@@ -44,6 +44,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
 
     private @Nullable Node node;
     private volatile @Nullable Node spare;
+    private volatile @Nullable Lanes lanes;
     private @Nullable ProgressBar progress;
 
     /** Returns the exit code. */
@@ -60,6 +61,9 @@ public abstract class OperatorCommand implements Callable<Integer> {
             }
             if (spare != null) {
                 spare.close();
+            }
+            if (lanes != null) {
+                lanes.close();
             }
         }
     }
@@ -78,6 +82,13 @@ public abstract class OperatorCommand implements Callable<Integer> {
             spare = connect();
         }
         return spare;
+    }
+
+    /** The same context, for an action that copies volumes. A command has one such. */
+    protected final Context forVolumes(Context context) {
+        var made = new Lanes(context, this::connect);
+        lanes = made;
+        return context.on(made);
     }
 
     private Node connect() {

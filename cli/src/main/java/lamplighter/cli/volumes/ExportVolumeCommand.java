@@ -42,7 +42,7 @@ final class ExportVolumeCommand extends OperatorCommand {
             throw wrongUsage("send the archive to a file or a pipe, as in: lamplighter volumes export APP > FILE.tar");
         }
         try (var spool = new Spool(temp)) {
-            Export export = await(context -> Export.of(context, app, spool, evenIfOlder, progress()));
+            Export export = await(context -> Export.of(forVolumes(context), app, spool, evenIfOlder, progress()));
             var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
             new Packing(export, spool, new TarWriter(out), Download.Meter.showing("Writing", progress())).run();
         } finally {

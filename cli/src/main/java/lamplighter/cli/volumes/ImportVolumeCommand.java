@@ -8,6 +8,7 @@ import java.util.Optional;
 import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.hosts.AppCommand;
 import lamplighter.node.operations.VolumeJson;
+import lamplighter.operator.volumes.VolumeCommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,16 +30,17 @@ final class ImportVolumeCommand extends AppCommand {
         }
         var in = new BufferedInputStream(new FileInputStream(FileDescriptor.in), 1 << 16);
         long known = Path.of("/dev/stdin").toFile().length();
-        Optional<String> undo = operate(operator -> operator.volumeOf(app)
-                .replace(definition -> new ArchiveUpload(
-                        in,
-                        definition,
-                        operator.context().scheduler(),
-                        read -> progress()
-                                .update(
-                                        known > 0 ? "Importing, in MiB" : "Importing, in MiB of the quota",
-                                        read >> 20,
-                                        (known > 0 ? known : definition.volumeBytes()) >> 20))));
+        Optional<String> undo =
+                operate(operator -> new VolumeCommands(forVolumes(operator.context()), operator.changes(), app)
+                        .replace(definition -> new ArchiveUpload(
+                                in,
+                                definition,
+                                operator.context().scheduler(),
+                                read -> progress()
+                                        .update(
+                                                known > 0 ? "Importing, in MiB" : "Importing, in MiB of the quota",
+                                                read >> 20,
+                                                (known > 0 ? known : definition.volumeBytes()) >> 20))));
         report(
                 VolumeJson.replaced(app, undo.orElse(null)),
                 "Imported the volume of %s. %s"

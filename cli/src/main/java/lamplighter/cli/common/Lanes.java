@@ -1,0 +1,77 @@
+package lamplighter.cli.common;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import lamplighter.node.Node;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.Bucket;
+import lamplighter.protocol.kernel.bucket.DeleteResult;
+import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.ListResult;
+import lamplighter.protocol.kernel.bucket.PutResult;
+import lamplighter.protocol.kernel.bucket.Write;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.volume.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command's bucket, in which volumes' objects take turns on other threads. Each put is hashed twice and perhaps encrypted, which holds one
+ * thread to about a gigabit a second. Retries and deadlines stay above this, on the command's own thread.
+ */
+final class Lanes implements Bucket, AutoCloseable {
+    private static final int COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    private final Context own;
+    private final Supplier<Node> connect;
+    private final List<Node> lanes = new CopyOnWriteArrayList<>();
+    private int turn;
+
+    Lanes(Context own, Supplier<Node> connect) {
+        this.own = own;
+        this.connect = connect;
+    }
+
+    @Override
+    public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        this.<GetResult>call(key, (bucket, done) -> bucket.get(key, known, done), reply);
+    }
+
+    @Override
+    public void put(Write write, Consumer<PutResult> reply) {
+        this.<PutResult>call(write.key(), (bucket, done) -> bucket.put(write, done), reply);
+    }
+
+    @Override
+    public void list(String prefix, @Nullable String continuation, Consumer<ListResult> reply) {
+        own.bucket().list(prefix, continuation, reply);
+    }
+
+    @Override
+    public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
+        own.bucket().delete(key, version, reply);
+    }
+
+    private <R> void call(String key, BiConsumer<Bucket, Consumer<R>> send, Consumer<R> reply) {
+        if (!key.contains(AppVolume.KEYS) || ObjectId.parse(key.substring(key.lastIndexOf('/') + 1)) == null) {
+            send.accept(own.bucket(), reply);
+            return;
+        }
+        if (turn == lanes.size()) {
+            lanes.add(connect.get());
+        }
+        Context lane = lanes.get(turn).context();
+        turn = (turn + 1) % COUNT;
+        lane.scheduler()
+                .execute(() ->
+                        send.accept(lane.bucket(), result -> own.scheduler().execute(() -> reply.accept(result))));
+    }
+
+    @Override
+    public void close() {
+        lanes.forEach(Node::close);
+    }
+}
