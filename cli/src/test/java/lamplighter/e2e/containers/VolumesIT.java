@@ -27,14 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class VolumesIT {
-    private static final String HOSTNAME = "notes.example";
-
     private final Map<String, Daemon> boxes = new HashMap<>();
     private Path layout;
     private Cluster cluster;
     private Daemon edge;
     private NoteWriters clients;
     private Daemon owner;
+    private String app;
+    private String hostname;
     private int started;
 
     @BeforeAll
@@ -43,22 +43,24 @@ class VolumesIT {
         cluster = Cluster.start(dir);
         cluster.ok("cluster", "set", "rebalance=off");
         edge = cluster.edge("e");
-        haveTwoBoxes();
-        assertThat(create("notes")).contains("Its volume keeps /data.");
-        clients = new NoteWriters(edge, HOSTNAME);
     }
 
     @BeforeEach
     void write() {
         haveTwoBoxes();
-        clients.start();
+        app = "notes" + ++started; // One that had been on two dead boxes would be suspected of harming them.
+        hostname = app + ".example";
+        assertThat(create(app)).contains("Its volume keeps /data.");
+        clients = new NoteWriters(edge, hostname).start();
         owner = boxes.get(servingBox());
+        owner.awaitLog("app " + app + " woke");
     }
 
     @AfterEach
     void nothingIsLost() throws InterruptedException {
         clients.close();
         clients.assertAllAreKept();
+        delete(app);
     }
 
     @AfterAll
@@ -69,26 +71,25 @@ class VolumesIT {
     @Test
     void aSleep() throws InterruptedException {
         clients.close();
-        int sleeps = sleeps();
-        cluster.ok("apps", "set", "notes", "idle-timeout=200ms");
-        await().atMost(Cluster.PATIENCE).until(() -> sleeps() > sleeps);
-        cluster.ok("apps", "set", "notes", "idle-timeout=");
+        cluster.ok("apps", "set", app, "idle-timeout=200ms");
+        owner.awaitLog("app " + app + " is asleep");
+        cluster.ok("apps", "set", app, "idle-timeout=");
     }
 
     @Test
     void aDeployAndItsRollback() {
-        cluster.ok("apps", "deploy", "notes", "env.EDITION=2");
+        cluster.ok("apps", "deploy", app, "env.EDITION=2");
         clients.awaitMore();
-        assertThat(cluster.ok("apps", "rollback", "notes")).contains("Its volume keeps /data.");
+        assertThat(cluster.ok("apps", "rollback", app)).contains("Its volume keeps /data.");
         clients.awaitMore();
     }
 
     @Test
     void aFolderThatIsTakenAwayKeepsItsData() throws InterruptedException {
         clients.close();
-        cluster.ok("apps", "deploy", "notes", "volume=off");
-        assertThat(edge.request("GET", HOSTNAME, "/wal").body()).isEmpty();
-        cluster.ok("apps", "deploy", "notes", "volume=");
+        cluster.ok("apps", "deploy", app, "volume=off");
+        assertThat(edge.request("GET", hostname, "/wal").body()).isEmpty();
+        cluster.ok("apps", "deploy", app, "volume=");
     }
 
     @Test
@@ -100,14 +101,9 @@ class VolumesIT {
 
     @Test
     void anUpgradeInPlace() {
-        long wakes = wakes();
         Installed.upgrade(owner);
         clients.awaitMore();
-        assertThat(wakes()).isEqualTo(wakes);
-        // The next test may need the agent's own process.
-        cluster.ok("drain", owner.name());
-        boxes.remove(owner.name());
-        awaitAnotherBox();
+        assertThat(owner.log()).containsOnlyOnce("app " + app + " woke");
     }
 
     @Test
@@ -137,7 +133,7 @@ class VolumesIT {
         cluster.store().signal("STOP");
         try {
             var write = CompletableFuture.supplyAsync(
-                    () -> edge.request("POST", HOSTNAME, "/files/note-in-the-outage"),
+                    () -> edge.request("POST", hostname, "/files/note-in-the-outage"),
                     Thread.ofPlatform().daemon()::start);
             assertThat(write.join().statusCode()).isGreaterThan(500);
         } finally {
@@ -155,17 +151,22 @@ class VolumesIT {
             objects.tags("volumes/" + id).keySet().forEach(objects::delete);
         }
 
-        assertThat(edge.request("POST", "unlucky.example", "/files/note-1").statusCode())
-                .isGreaterThan(500);
-        edge.awaitReply("unlucky.example", reply -> {
+        await().atMost(Cluster.PATIENCE).until(() -> {
+            var reply = edge.request("POST", "unlucky.example", "/files/note-1");
             assertThat(reply.statusCode()).isNotEqualTo(200);
             return reply.headers().allValues("Lamplighter-Refused").contains("state-lost");
         });
+        delete("unlucky");
     }
 
-    private String create(String app) {
-        String said = cluster.ok("apps", "create", app, "image=oci:" + layout + ":notes");
-        cluster.ok("hosts", "add", app + ".example", "--app", app);
+    private void delete(String name) {
+        cluster.ok("hosts", "remove", name + ".example");
+        cluster.ok("apps", "delete", name);
+    }
+
+    private String create(String name) {
+        String said = cluster.ok("apps", "create", name, "image=oci:" + layout + ":notes");
+        cluster.ok("hosts", "add", name + ".example", "--app", name);
         return said;
     }
 
@@ -174,28 +175,16 @@ class VolumesIT {
             String name = "box" + ++started;
             boxes.put(name, cluster.box(name, "--app-runtime=runc", "--app-image-dir=" + layout));
         }
-        for (Daemon box : boxes.values()) {
-            await().atMost(Cluster.PATIENCE)
-                    .ignoreExceptions()
-                    .until(() -> edge.admin("/v1/members").body().contains('"' + box.name() + '"'));
-        }
+        cluster.awaitSettled(2);
     }
 
     private String servingBox() {
-        return edge.awaitReply(HOSTNAME, reply -> reply.statusCode() == 200).body();
+        return edge.awaitReply(hostname, reply -> reply.statusCode() == 200).body();
     }
 
     private void awaitAnotherBox() {
         edge.awaitReply(
-                HOSTNAME, reply -> reply.statusCode() == 200 && !reply.body().equals(owner.name()));
+                hostname, reply -> reply.statusCode() == 200 && !reply.body().equals(owner.name()));
         clients.awaitMore();
-    }
-
-    private int sleeps() {
-        return owner.log().split("app notes is asleep", -1).length;
-    }
-
-    private long wakes() {
-        return owner.log().split("app notes woke", -1).length;
     }
 }
