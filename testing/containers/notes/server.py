@@ -1,7 +1,7 @@
-"""Keeps notes under /data in three ways, and never syncs: in SQLite with a WAL, in SQLite with a journal, and as plain files.
+"""Keeps notes under /data, and never syncs: in SQLite with a WAL, in SQLite with a journal, and as plain files.
 
-POST /KIND/NOTE adds one. GET /KIND lists them, one a line. POST /stream/NOTE adds files, and tells of each in a piece of its reply.
-So does GET /stream/NOTE as a WebSocket. Any other GET names the box.
+POST /KIND/NOTE adds one, and GET /KIND lists them. POST /stream/NOTE adds files, and tells of each in a piece of its
+reply. So does GET /stream/NOTE, as a WebSocket. Any other GET names the box.
 """
 
 import os
@@ -19,6 +19,7 @@ LOCK = threading.Lock()
 
 
 def database(mode: str) -> sqlite3.Connection:
+    """Open the database that has that journal mode."""
     connection = sqlite3.connect(DATA / f"{mode}.db", check_same_thread=False, isolation_level=None)
     connection.execute(f"pragma journal_mode={mode}")
     connection.execute("pragma synchronous=off")
@@ -31,6 +32,7 @@ DATABASES = {mode: database(mode) for mode in ("wal", "delete")}
 
 
 def add(kind: str, note: str) -> None:
+    """Write one note."""
     if kind == "files":
         (DATA / "draft").write_text(note)
         (DATA / "draft").rename(FILES / note)
@@ -39,6 +41,7 @@ def add(kind: str, note: str) -> None:
 
 
 def notes(kind: str) -> list[str]:
+    """List the notes, or else the database's damage."""
     if kind == "files":
         return [file.read_text() for file in FILES.iterdir()]
     verdict = DATABASES[kind].execute("pragma integrity_check").fetchone()[0]
@@ -46,7 +49,10 @@ def notes(kind: str) -> list[str]:
 
 
 class Handler(BaseHTTPRequestHandler):
+    """One request."""
+
     def do_POST(self) -> None:
+        """Add notes."""
         _, kind, note = self.path.split("/")
         if kind == "stream":
             self.send_response(200)
@@ -58,6 +64,7 @@ class Handler(BaseHTTPRequestHandler):
         self.answer("")
 
     def stream(self, name: str, framed: bool) -> None:
+        """Add ten files, and tell of each once it is written."""
         for number in range(10):
             with LOCK:
                 add("files", f"{name}-{number}")
@@ -66,6 +73,7 @@ class Handler(BaseHTTPRequestHandler):
             time.sleep(0.02)
 
     def do_GET(self) -> None:
+        """List notes, open a WebSocket, or name the box."""
         kind = self.path.strip("/")
         if kind.startswith("stream/"):
             self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
@@ -76,13 +84,14 @@ class Handler(BaseHTTPRequestHandler):
         self.answer("\n".join(lines))
 
     def answer(self, text: str) -> None:
+        """Send a whole reply."""
         self.send_response(200)
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()
         self.wfile.write(text.encode())
 
-    def log_message(self, format: str, *args: object) -> None:
-        pass
+    def log_request(self, code: int | str = "-", size: int | str = "-") -> None:
+        """Log nothing."""
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())

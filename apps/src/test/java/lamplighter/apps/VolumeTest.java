@@ -414,14 +414,14 @@ class VolumeTest {
         keeper.bytes = 950L << 20;
         wake(shop);
         files().write();
-        get();
+        var _ = get();
         box.pass(2);
         assertThat(box.apps.usage().volumes()).isEqualTo(new VolumeUse(1, 950L << 20, 2, 0, 1, List.of("shop")));
 
         keeper.bytes = 1;
         keeper.isAway = true;
         files().write();
-        get();
+        var _ = get();
         box.pass(15);
         assertThat(box.apps.usage().volumes().saving(0)).isEqualTo(new VolumeUse(1, 1, 0, 1, 0, List.of()));
     }

@@ -3,6 +3,7 @@ package lamplighter.simulator.fault;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
+import java.util.Optional;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.DefinitionCommand;
@@ -46,7 +47,10 @@ public enum KeeperFault implements Fault {
     private static void hideAHead(FaultSchedule schedule) {
         var apps = schedule.history.catalog().apps().stream()
                 .filter(app ->
-                        schedule.history.versionsOf(app).volume() instanceof AppVolume volume && volume.mark() > 0)
+                        Optional.ofNullable(schedule.history.versionsOf(app).volume())
+                                        .map(AppVolume::mark)
+                                        .orElse(0L)
+                                > 0)
                 .toList();
         if (apps.isEmpty()) {
             return;

@@ -191,7 +191,6 @@ public final class SimulatedFleet {
         return edgesHaveDisks;
     }
 
-    /** Before any box is added. */
     /** For the boxes that start from now on. Otherwise their slots wait for no taker. */
     public void waitForTakers() {
         prepareLead = Preparer.DEFAULT_LEAD;
@@ -201,6 +200,7 @@ public final class SimulatedFleet {
         return prepareLead;
     }
 
+    /** Before any box is added. */
     public void setWorkload(Workload chosen) {
         workload = chosen;
     }

@@ -89,7 +89,7 @@ class StormOfSavesTest extends Incident {
                     .orElseThrow();
             String key = "beats/" + victim.name();
             var before = fleet.store().table().peek(key);
-            runUntil(() -> fleet.store().table().peek(key) != before);
+            runUntil(() -> !before.tag().equals(fleet.store().table().peek(key).tag()));
             int slots = slotsServed();
             victim.powerOff();
             sum += runUntil(() -> slotsServed() >= slots);
