@@ -71,3 +71,8 @@ of 25 s, and a loss of power. Then every confirmed record was read back.
 The lost record was json-server's last, confirmed about 0.1 s before the power went. Its version 0.17.4 starts a write and answers without waiting for it, so the reply came first and no gate could know.
 A save that each write starts would shorten that window from seconds to a put, but would make most replies wait for two. So a save now follows 20 ms after an app's last request has ended,
 if it has written since. The trial was not repeated with that.
+
+## Planted bugs
+
+`FilesKept` caught four of five within five seeds: a reply and a commit that wait for no write, a reply that is let go unsaved, and an opening with no floor. It missed, in 150 seeds,
+a deploy that serves before its verdict is stored, since a box must die within one put of the only deploy that brings a folder. That bug is not kept among the planted ones, and `VolumeTest` holds the rule.

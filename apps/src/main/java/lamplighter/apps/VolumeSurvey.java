@@ -21,7 +21,7 @@ final class VolumeSurvey {
     }
 
     VolumeUse finish(LocalTick now) {
-        lastMinute.add(saves, now);
+        lastMinute.add((double) saves, now);
         VolumeUse use = sum.saving((int) Math.round(lastMinute.at(now)));
         events.surveyedVolumes(use, saves);
         sum = VolumeUse.NONE;
