@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -236,7 +237,9 @@ final class VolumeBox implements AutoCloseable {
                         .pollInSameThread()
                         .pollInterval(Duration.ofMillis(5))
                         .ignoreExceptionsInstanceOf(IOException.class)
-                        .until(() -> inside.inside(() -> new Socket("127.0.0.1", 8080)), Socket::isConnected);
+                        .until(
+                                () -> inside.inside(() -> new Socket(InetAddress.ofLiteral("127.0.0.1"), 8080)),
+                                Socket::isConnected);
                 socket.setSoTimeout((int) PATIENCE.toMillis());
                 socket.getOutputStream().write(("exec 2>&1; " + script + "\nexit\n").getBytes(UTF_8));
                 return socket;
@@ -270,6 +273,7 @@ final class VolumeBox implements AutoCloseable {
         } finally {
             System.out.println(log());
             thread.close();
+            guard.volumes().boxStarts(); // It deletes the counters of the volumes that were left open.
             bucket.close();
             cluster.close();
         }
