@@ -1,4 +1,4 @@
-"""Overwrites a cached byte once the keeper is paused, and prints what a reader with no lock sees while that call waits.
+"""Overwrites cached bytes once the keeper is paused, and prints what a reader with no lock sees meanwhile.
 
 The file begins with the argument.
 """

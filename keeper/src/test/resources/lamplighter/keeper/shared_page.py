@@ -1,6 +1,7 @@
-"""One process writes the start of a page by calls, while another stores into its end through a mapping. Neither may lose a write.
+"""One process writes the start of a page by calls, while another stores into its end through a mapping.
 
-Each call begins long before that page, so the mapping has time to read it again before the call's last part arrives.
+Neither may lose a write. Each call begins long before that page, so the mapping has time to read the page again
+before the call's last part arrives.
 """
 
 import mmap
