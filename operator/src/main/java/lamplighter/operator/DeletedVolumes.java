@@ -206,8 +206,8 @@ public final class DeletedVolumes {
                 .read(app.slot())
                 .thenCompose(stored -> session.slots().stateOf(app.id(), stored.binding()))
                 .thenApply(state -> volumes.stream()
-                        .allMatch(volume -> state.versions().volume() instanceof AppVolume used
-                                && used.id().equals(volume.id().value())));
+                        .allMatch(
+                                volume -> state.versions().hasVolume(volume.id().value())));
     }
 
     private static String notesOf(AppId app) {

@@ -100,9 +100,9 @@ public final class AppRestore {
                 .flatMap(slot -> Stream.ofNullable(backup.states(slot).get(saved.id())))
                 .findFirst()
                 .orElse(SavedState.NONE);
-        boolean lacksVolume = state.versions().volume() instanceof AppVolume volume
-                && volume.mark() > 0
-                && backup.volume(saved.id()).isEmpty();
+        AppVolume volume = state.versions().volume();
+        boolean lacksVolume =
+                volume != null && volume.mark() > 0 && backup.volume(saved.id()).isEmpty();
         if (state.awaitsOperator() || lacksVolume) {
             throw OperatorException.conflict(
                     "nothing was restored: when the backup was made, %s had lost its state, its definition or its volume. Use another"

@@ -50,7 +50,8 @@ final class VolumesIn {
         var recorded = new TreeMap<AppId, AppVolume>();
         for (int slot : backup.slotsWithState()) {
             backup.states(slot).forEach((app, state) -> {
-                if (isRestored.test(app) && state.versions().volume() instanceof AppVolume volume) {
+                AppVolume volume = state.versions().volume();
+                if (volume != null && isRestored.test(app)) {
                     recorded.put(app, volume);
                 }
             });

@@ -39,7 +39,8 @@ final class VolumesOut {
 
     void note(Map<AppId, SavedState> states) {
         states.forEach((id, state) -> {
-            if (state.versions().volume() instanceof AppVolume volume) {
+            AppVolume volume = state.versions().volume();
+            if (volume != null) {
                 waiting.put(new AppRef(id, state.app()), volume);
             }
         });

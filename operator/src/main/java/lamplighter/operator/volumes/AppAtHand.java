@@ -138,8 +138,7 @@ public final class AppAtHand {
                 .edit(
                         edit,
                         () -> give(found -> {
-                            AppVolume now = found.volume();
-                            if (now == null || !now.id().equals(volume.id())) {
+                            if (!found.state().versions().hasVolume(volume.id())) {
                                 throw OperatorException.conflict(
                                         "app %s was given another volume while this ran".formatted(name));
                             }
@@ -153,7 +152,8 @@ public final class AppAtHand {
 
     /** The app's volume. One that has none yet gets the record of this one first, unless its owner is quicker. */
     public CompletableFuture<AppVolume> volumeOr(Found found, AppVolume first) {
-        return found.volume() instanceof AppVolume recorded
+        AppVolume recorded = found.volume();
+        return recorded != null
                 ? completedFuture(recorded)
                 : amend((app, state) -> Optional.<DefinitionEdit>of(new DefinitionEdit.SetVolume(app, first))
                                 .filter(_ -> state.versions().volume() == null))

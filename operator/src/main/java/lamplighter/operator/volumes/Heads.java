@@ -86,9 +86,10 @@ public record Heads(Session session, AppVolume volume) {
     private CompletableFuture<Mark> attempt(
             VolumeEdit edit, Supplier<CompletableFuture<?>> askOwner, Runnable checkInTime, int left) {
         return read().thenApply(Heads::viewOf).thenCompose(before -> {
+            String objection = before == null ? null : before.objectionTo(edit);
             if (before != null && before.shows(edit)) {
                 return completedFuture(before.mark());
-            } else if (before != null && before.objectionTo(edit) instanceof String objection) {
+            } else if (objection != null) {
                 throw OperatorException.conflict(objection);
             } else if (left == 0) {
                 throw OperatorException.unavailable(

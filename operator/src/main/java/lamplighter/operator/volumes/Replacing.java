@@ -46,14 +46,14 @@ public final class Replacing {
         return new Heads(app.session(), target)
                 .edit(edit, app::read)
                 .thenCompose(mark -> app.amend((ref, state) -> {
-                    String id = state.versions().volume() instanceof AppVolume now ? now.id() : "";
-                    if (!id.equals(present.id()) && !id.equals(target.id())) {
+                    boolean hasLostOne = state.versions().hasVolume(present.id());
+                    if (!hasLostOne && !state.versions().hasVolume(target.id())) {
                         throw OperatorException.conflict(
                                 "app %s was given another volume while this ran".formatted(ref.name()));
                     }
                     return Optional.<DefinitionEdit>of(
                                     new DefinitionEdit.SetVolume(ref, target.savedUpTo(mark.sequence())))
-                            .filter(_ -> id.equals(present.id()));
+                            .filter(_ -> hasLostOne);
                 }))
                 .thenCompose(
                         _ -> app.give(found -> new Order.Restart(found.row().id(), edit.snapshot())))

@@ -176,9 +176,8 @@ abstract class WithVolumes {
     private static void put(Index index, String text, ObjectSink sink) {
         Tree tree = index.tree();
         try {
-            Inode file = tree.root().child("file") instanceof Inode found
-                    ? found
-                    : tree.create(tree.root(), "file", Inode.REGULAR, Owner.ROOT);
+            Inode found = tree.root().child("file");
+            Inode file = found != null ? found : tree.create(tree.root(), "file", Inode.REGULAR, Owner.ROOT);
             tree.data().write((RegularFile) file, 0, ByteBuffer.wrap(filledWith(text)), false);
         } catch (Refusal refusal) {
             throw new AssertionError(refusal);

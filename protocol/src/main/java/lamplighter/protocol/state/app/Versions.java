@@ -255,6 +255,10 @@ public record Versions(
         return new Versions(status, current, earlier, deploying, log, changed, failure, history, seen, volume);
     }
 
+    public boolean hasVolume(String id) {
+        return volume != null && volume.id().equals(id);
+    }
+
     public Versions withVolume(@Nullable AppVolume other) {
         return new Versions(status, current, earlier, deploying, log, changed, failure, history, symptoms, other);
     }
