@@ -75,13 +75,16 @@ Eight boxes of one core serve 72 containers at 3,000 requests a second, and five
 | With the queue, and weights of 400 (L55) | 0 of 174 | 12.4; 29.9 s | 16,491 |
 | With the final weights, standing heirs and early runs (L104) | 12 of 168 | 13.0 s; the run's length | 5,140 |
 | And a costly orphan passes a busy standing heir (L77) | 3 of 183 | 12.9 s; the run's length | 3,976 |
+| The same, later and on a busier machine (L111) | 12 of 165 | 14.5 s; the run's length | 13,337 |
+| The same at 1,500 a second (L67), where 0.6.1 had 30 of 195 and 22,253 (L96) | 0 of 183 | 10.1; 29.7 s | 3,469 |
 
-Other work shared the boxes' cores in all four. "Never back" means not within 29 s of the last death, when the traffic ends. In the last row that is one app, which was back 6 s later, behind five other orphans on its heir.
+Other work shared the boxes' cores in every run. No healthy box was sealed in the last. "Never back" means not within 29 s of the last death, when the traffic ends. In the fourth row that is one app, which was back 6 s later, behind five other orphans on its heir.
 In the third, the box with the hottest app was the standing heir of three costly orphans, and one of their starts took 32 s. So placement now compares when the starts would end, wherever a box has under half a core free.
-The run with heavier weights brought every orphan back in time, and failed four times as many bystanders' requests.
+The run with heavier weights brought every orphan back in time, and failed more bystanders' requests than any later one.
 
 That rate is past the fleet's peak. The hottest app gets more writes than it can commit one by one, and failed some before any death. At the end three boxes carry everything, since those that have come back are on probation.
 So the fleet must shed. Deaths at four fifths of a measured peak have not been run with these changes.
+At 1,500 a second, most failures were of three hot apps around their own failovers. Which of those count as bystanders', and why, was not traced.
 
 The agent of the hottest box took half of its core, which placement took for free. `RelayCost` now counts it as the CPU of the apps whose requests it relays. No run shows what that gains by itself.
 
