@@ -5,12 +5,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,16 @@ public final class Committer implements AutoCloseable {
     private static final int MAX_BATCH_WRITES = 512;
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
-    private record Pending(Write write, CompletableFuture<Outcome> outcome) {}
+    private record Pending(long number, Write write, CompletableFuture<Outcome> outcome) {
+        int bytes() {
+            Write.Content content = write.content();
+            return content == null ? 0 : content.body().length;
+        }
+
+        boolean isLarge() {
+            return bytes() >= Rocks.LARGE_BYTES;
+        }
+    }
 
     private final Disk disk;
     private final @Nullable AuditLog audit;
@@ -33,8 +44,14 @@ public final class Committer implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("store-committer").daemon().unstarted(this::run);
 
-    /** Bounded by the server's memory budget, which each request holds until it has its outcome. */
-    private final BlockingQueue<Pending> queue = new LinkedBlockingQueue<>();
+    /**
+     * Bounded by the server's memory budget, which each request holds until it has its outcome. Small writes go first, since a
+     * real bucket does not make a beat wait for other clients' uploads.
+     */
+    private final BlockingQueue<Pending> queue = new PriorityBlockingQueue<>(
+            MAX_BATCH_WRITES, Comparator.comparing(Pending::isLarge).thenComparingLong(Pending::number));
+
+    private final AtomicLong submitted = new AtomicLong();
 
     private Committer(Disk disk, @Nullable AuditLog audit, InstantSource clock, Consumer<Throwable> onFailure) {
         this.disk = disk;
@@ -53,7 +70,7 @@ public final class Committer implements AutoCloseable {
 
     /** The outcome never comes if the committer stops first. */
     public CompletableFuture<Outcome> submit(Write write) {
-        var pending = new Pending(write, new CompletableFuture<>());
+        var pending = new Pending(submitted.getAndIncrement(), write, new CompletableFuture<>());
         queue.add(pending);
         return pending.outcome();
     }
@@ -85,8 +102,7 @@ public final class Committer implements AutoCloseable {
         long bytes = 0;
         for (Pending next = queue.take(); next != null; next = queue.poll()) {
             batch.add(next);
-            Write.Content content = next.write().content();
-            bytes += content == null ? 0 : content.body().length;
+            bytes += next.bytes();
             if (batch.size() == MAX_BATCH_WRITES || bytes >= MAX_BATCH_BYTES) {
                 break;
             }

@@ -25,6 +25,12 @@ record Rocks(RocksDB db, Options options, Cache cache) implements AutoCloseable 
      */
     private static final long CACHE_BYTES = 8L << 20;
 
+    /**
+     * From this size on, an object lies in a file that compactions leave alone, and that goes once all in it is dead.
+     * Otherwise they would copy every volume again and again, and stall all writes until they had caught up.
+     */
+    static final int LARGE_BYTES = 64 << 10;
+
     static Rocks open(Path directory) throws IOException, RocksDBException {
         loadLibrary();
         var cache = new LRUCache(CACHE_BYTES, /* numShardBits= */ 2);
@@ -34,6 +40,8 @@ record Rocks(RocksDB db, Options options, Cache cache) implements AutoCloseable 
                 .setMaxWriteBufferNumber(WRITE_BUFFERS)
                 .setMaxBackgroundJobs(4)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(LARGE_BYTES)
                 .setKeepLogFileNum(2)
                 .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache));
         try {
