@@ -4,13 +4,13 @@ import json
 import re
 from collections import defaultdict
 from dataclasses import dataclass
-from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+from testing.fleet import logs
 from testing.fleet.profiles import Profile
 
-LINE = re.compile(r"(\S+)Z \w+ +\S+ app (\S+) (.*)")
+ABOUT_APP = re.compile(r"\w+ +\S+ app (\S+[^: ]) (.*)")
 # The steps that only a box's log shows. The others come from the store, the probes and the app itself.
 LOGGED = {
     "notice": "was noticed",
@@ -72,14 +72,15 @@ def read(record: Path, report: dict[str, Any]) -> list[Orphan]:
     """Tiny images have no profiles."""
     listed = json.loads(path.read_text()) if (path := record / "profiles.json").exists() else {}
     profiles = {app: Profile(**fields) for app, fields in listed.items()}
-    with (record / "notes.jsonl").open() as lines:
-        notes = [note for note in map(json.loads, lines) if note["note"] in ("clocks", "fault")]
-    logs = _logs(record, next(note["skews_ms"] for note in notes if note["note"] == "clocks"))
-    faults = [(note["node"], note["at"] / 1e6) for note in notes if note["note"] == "fault"]
+    faults = [(note["node"], note["at"] / 1e6) for note in logs.notes(record, "fault")]
+    told = defaultdict(list)
+    for box, at, text in logs.lines(record):
+        if found := ABOUT_APP.fullmatch(text):  # What an app prints itself has a colon after its name.
+            told[box, found[1]].append((at, found[2]))
     orphans = []
     for one in report["containers"]["orphans"]:
         fault, dark, heir = one["fault_us"] / 1e6, one["dark_s"], one.get("served_by", one["heir"])
-        log = [(at - fault, text) for at, text in logs[heir, one["app"]] if -2 < at - fault <= dark]
+        log = [(at - fault, text) for at, text in told[heir, one["app"]] if -2 < at - fault <= dark]
         steps = {step: at for at, text in log for step, words in LOGGED.items() if text.startswith(words)}
         heirs_deaths = [at - fault for box, at in faults if box == one["heir"]]
         remarks = [f"heir died {at:.0f}" for at in heirs_deaths if -60 < at < dark]
@@ -101,14 +102,3 @@ def read(record: Path, report: dict[str, Any]) -> list[Orphan]:
             )
         )
     return orphans
-
-
-def _logs(record: Path, skews_ms: dict[str, int]) -> dict[tuple[str, str], list[tuple[float, str]]]:
-    """By box and app, on the drill's clock. What apps print themselves is left out."""
-    logs = defaultdict(list)
-    for box, skew_ms in skews_ms.items():
-        for line in (record / "logs" / f"{box}.log").read_text(errors="replace").splitlines():
-            if (found := LINE.fullmatch(line)) and not found[2].endswith(":"):
-                at = datetime.fromisoformat(found[1] + "+00:00").timestamp() - skew_ms / 1000
-                logs[box, found[2]].append((at, found[3]))
-    return logs

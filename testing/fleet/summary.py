@@ -13,11 +13,13 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
+from testing.fleet import logs
 from testing.fleet import orphans as reading
 from testing.fleet.orphans import Orphan
 from testing.fleet.profiles import Profile
 
-SLOWEST_SHOWN = 5
+SLOWEST_SHOWN = 4
+WARNINGS_SHOWN = 3
 SHOWN = ["notice", "image", "fetch", "claim", "volume", "run", "open", "load", "adopt", "answer", "save"]
 CLASSES: dict[str, Callable[[Profile], bool]] = {
     "start<1s": lambda one: one.start_ms < 1000 and not one.calls_first,
@@ -42,7 +44,8 @@ def main() -> None:
             for one in slowest_first(orphans):
                 print(_timeline(one), *(f"  {at:6.2f} {text}" for at, text in one.log), sep="\n", file=file)
         pooled += orphans
-        conditions.append(_conditions(record, report))
+        warned = logs.warnings(record).most_common(WARNINGS_SHOWN)
+        conditions += [*(f"warned {count} times: {text}" for text, count in warned), _conditions(record, report)]
     print(*_figures(pooled), *conditions, sep="\n")
 
 
