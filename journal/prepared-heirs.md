@@ -22,19 +22,20 @@ An app that leaves a shared slot has no taker in the roster, so its mover gives 
 
 ## What each part gains
 
-All of this is simulated, with one seed. The simulator had no early starts yet, so notice gains no dark time in it.
+All of this is simulated, with one seed.
 
-**Deaths.** 30 boxes of one core in three pools have 900 containers, which start in 0.3 to 7 s and take 0.1 to 2 s to fetch. Six boxes die in turn, and each comes back.
+**Deaths.** 30 boxes of one core in three pools have 900 containers, which start in 0.3 to 7 s and take 0.1 to 2 s to fetch. Fourteen boxes die in turn, and each comes back.
+Early starts are on in every row. Dark time runs from the death until the app is ready on its heir, its start included.
 
-| | notice before the seal: p10; p50 | orphans whose heir lacked the image at the death | heirs for one death, median |
-|---|---|---|---|
-| Neither | 2.8 s; 3.2 s | 198 of 199 | 23 |
-| Alarms alone | 5.0 s; 5.8 s | 194 of 196 | 18 |
-| Standing heirs, and alarms on a missed beat only | 3.9 s; 4.2 s | 1 of 191 | 20 |
-| Both | 4.5 s; 5.8 s | 1 of 192 | 20 |
+| | notice before the seal: p10; p50 | heir lacked the image at the death | heirs for a death, median | dark: p50; p90; p99 |
+|---|---|---|---|---|
+| Neither | 3.0; 3.3 s | 472 of 477 | 21 | 7.1; 9.2; 11.1 s |
+| Alarms alone | 4.9; 5.3 s | 466 of 473 | 18 | 6.8; 7.8; 9.3 s |
+| Standing heirs alone | 2.9; 3.2 s | 7 of 468 | 20 | 7.3; 8.7; 10.8 s |
+| **Both** | **4.8; 5.6 s** | **2 of 459** | **20** | **7.2; 7.6; 8.8 s** |
 
-Twenty is every box outside the dead one's pool. That costs three heirs, and the longest dark time was 14.8 s with it and 14.5 s without. Both are the lease plus the slowest start.
-An edge notices only a box that it has requests for, which is why the p10 varies.
+The medians differ mostly by where in its beat each box died. Twenty heirs is every box outside the dead one's pool. Fetches here are short, so standing heirs gain less than they would with large images.
+With alarms on a missed beat only, as with no edge's word, the median notice was 4.2 s over six deaths. Before the simulator had early starts, neither change moved the p99 from about 14 s.
 
 **Planned moves.** One box of six, with 12 apps, leaves just after an empty box has joined. Each app has ten visitors a second. The figures are the median and the longest of each app's worst wait, beyond its own start.
 

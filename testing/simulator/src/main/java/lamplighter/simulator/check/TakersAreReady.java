@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A slot that is drained or rebalanced stops an app only once a box that was named to take it has the app's image. That is owed to a run
- * that served before the move began, and has the version that is stored. It is not owed once a taker has begun to leave the fleet itself.
+ * that served before the move began, and has the version that is stored. It is not owed once a taker has begun to leave the fleet itself,
+ * or by an owner that edges have ceased to reach, whose apps are dark.
  */
 final class TakersAreReady extends Checker {
     /** An owner knows its apps as they were a second or two ago. */
@@ -31,6 +32,7 @@ final class TakersAreReady extends Checker {
         final List<Member> takers = new ArrayList<>();
         final List<String> stoppedTooSoon = new ArrayList<>();
         final long began;
+        boolean ownerWasUnreachable;
 
         Move(long began) {
             this.began = began;
@@ -48,6 +50,13 @@ final class TakersAreReady extends Checker {
         for (Roster.Move move : after.movesSince(before)) {
             noteTaker(after, history.binding(move.slot()));
         }
+        bySlot.forEach((slot, move) -> {
+            Binding binding = history.binding(slot);
+            Member owner = binding == null || binding.owner() == null
+                    ? null
+                    : after.member(binding.owner().number());
+            move.ownerWasUnreachable |= owner != null && owner.state() == BoxState.UNREACHABLE;
+        });
     }
 
     @Override
@@ -90,7 +99,7 @@ final class TakersAreReady extends Checker {
         noteTaker(history.roster(), after);
         boolean couldWait = after.owner() == null
                 && (after.cause().endsWith("rebalancing") || after.cause().endsWith("it was drained"));
-        if (move != null && couldWait && !move.stoppedTooSoon.isEmpty()) {
+        if (move != null && !move.ownerWasUnreachable && couldWait && !move.stoppedTooSoon.isEmpty()) {
             throw broken("%s stopped %s for slot %d to move, before any of %s had the image"
                     .formatted(
                             writer,
