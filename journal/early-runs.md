@@ -47,7 +47,8 @@ A standby that dies of an early run has not claimed the slot, so its death is in
 Each death would then have cost two boxes, and been harder to blame.
 
 The first idea was to start early only on a slot's first standby. That bounds one failover, but not the next. The rule now is that the app must have run on the dead box for a whole lease, which is longer than it can wait here.
-So an app that harms sooner never starts early, and one that harms later is adopted first. The price is that an app which woke or moved in the last 7 s starts only after the claim. The rule on the first standby stays, for harm that the waiting itself causes.
+So an app that harms sooner never starts early, and one that harms later is adopted first. The price is that an app which woke or moved in the last 7 s starts only after the claim. Under a lease of 4 s, a fresh seed then lost two standbys to an app that harms after 1 to 5 s. So the app must also have outlived a suspect's shortest turn, which is 6 s.
+An app whose time to harm varies around that limit can still cost a standby now and then. The rule on the first standby stays, for harm that the waiting itself causes.
 
 ## What it gains
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquest {
     private static final Duration AT_ONCE = Duration.ofSeconds(4);
-    private static final Duration SHORTEST_TURN = Duration.ofSeconds(6);
+    static final Duration SHORTEST_TURN = Duration.ofSeconds(6);
 
     /** A turn is so much longer than the suspects ran before their last box died. */
     private static final double MARGIN = 1.25;

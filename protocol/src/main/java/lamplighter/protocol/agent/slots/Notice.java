@@ -16,7 +16,7 @@ import lamplighter.protocol.state.roster.Owner;
  * @param generation the app's, if this box makes its claim over that binding
  * @param ownerMayRide whether this owner or an earlier one may go on serving after its seal, cut off with its witnesses
  * @param isRisky whether a run before the claim might bring this box down. It might if the app is a suspect, or had run on its owner for less
- *     than a lease, or if an earlier standby has gone silent too.
+ *     than a lease or a suspect's turn, or if an earlier standby has gone silent too.
  */
 public record Notice(
         AppRef app,

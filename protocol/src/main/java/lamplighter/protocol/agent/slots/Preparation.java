@@ -398,7 +398,7 @@ final class Preparation {
         Routed routed = fetch.load().routed();
         StoreTime now = ownership.follower().storeNow();
         return routed == null
-                || routed.age() < Spans.seconds(roster.timings().lease())
+                || routed.age() < Spans.seconds(Spans.max(roster.timings().lease(), Inquest.SHORTEST_TURN))
                 || roster.isOpenToAll(fetch.binding().slot())
                 || fetch.binding().suspicion().wouldConcern(fetch.app().id(), fetch.inheritance().from, roster, now);
     }
