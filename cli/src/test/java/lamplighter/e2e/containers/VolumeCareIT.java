@@ -145,6 +145,41 @@ class VolumeCareIT {
         }
     }
 
+    @Test
+    void anAppWhoseVolumeIsLostServesAgainAfterAnImport() {
+        create("unlucky");
+        add("unlucky", "note-exported");
+        assertThat(cluster.sh("\"$@\" volumes export unlucky >unlucky.tar").exit())
+                .isZero();
+        String id = cluster.json("volumes", "show", "unlucky").path("id").asText();
+        try (var objects = cluster.storedObjects()) {
+            objects.delete("volumes/" + id + "/head");
+        }
+        assertThat(cluster.run("volumes", "show", "unlucky").out()).contains("LOST");
+
+        assertThat(cluster.sh("\"$@\" volumes import unlucky <unlucky.tar").exit())
+                .isZero();
+
+        add("unlucky", "note-later");
+        assertThat(notes("unlucky")).containsExactlyInAnyOrder("note-exported", "note-later");
+    }
+
+    @Test
+    void aRestoreOfTheFleetUnderARunningAppCanBeUndone() {
+        create("shop");
+        add("shop", "note-kept");
+        String backup = dir.resolve("whole").toString();
+        cluster.ok("backup", backup);
+        add("shop", "note-later");
+
+        cluster.ok("restore", backup, "--none-cut-off");
+
+        assertThat(notes("shop")).containsExactly("note-kept");
+        cluster.awaitSettled(1);
+        cluster.ok("volumes", "restore", "shop", snapshots("shop").getLast());
+        assertThat(notes("shop")).containsExactlyInAnyOrder("note-kept", "note-later");
+    }
+
     private void create(String app, String... keys) {
         cluster.ok(Stream.concat(
                         Stream.of("apps", "create", app, "image=oci:" + layout + ":notes", "volume=/data"),
