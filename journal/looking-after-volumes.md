@@ -37,6 +37,8 @@ All the alternatives lost on paper. One design was built and removed: owners res
 | `A_NEW_VOLUME_AFTER_A_NOTE` | A restore writes to a volume that a paused sweep then deletes. |
 | `KEEPING_A_NOTE_FOR_OLD_VOLUMES` | The same, after another sweep has found the app restored and removed the note. |
 
+The simulator got operators who edit and import beneath the owners, and hourly snapshots. After the fixes below, 10,000 fresh seeds passed. It catches four new planted bugs.
+
 ## What was wrong at first
 
 - **The last row above.** The code removed a restored app's note after an hour. The model found that in 18 steps, once notes could go.
@@ -69,3 +71,4 @@ the limit. Neither a real link nor 10 GiB was measured. The heap was capped at 5
 - `volumes restore` needs the head and its list of objects. If either is lost, only a backup or an import helps.
 - A restore of the whole fleet uploads every volume while the fleet is stopped, even those that have not changed.
 - `export` and `import` have no call in the API, whose bodies are limited to 64 KiB.
+- Deleting an app does not erase what boxes have cached of its volume. The keeper has an order for that, which nothing sends.

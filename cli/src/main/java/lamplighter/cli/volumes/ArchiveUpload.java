@@ -55,7 +55,7 @@ final class ArchiveUpload implements Upload {
                 return object.id();
             }
 
-            /** The new head will not name it, so a collector deletes it. */
+            // The new head will not name it, so a collector deletes it.
             @Override
             public void drop(ObjectId object) {}
         };

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lamplighter.operator.volumes.Download;
@@ -31,7 +31,7 @@ final class Packing {
     private final TarWriter archive;
     private final Spool spool;
     private final Download.Meter meter;
-    private final Map<Inode, String> firstNames = new IdentityHashMap<>();
+    private final Map<Inode, String> firstNames = new HashMap<>();
     private final ByteBuffer buffer = ByteBuffer.allocate(CHUNK);
 
     Packing(Export export, Spool spool, TarWriter archive, Download.Meter meter) {

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lamplighter.cli.common.Words;
@@ -41,7 +41,7 @@ final class Unpacking {
     private final byte[] buffer = new byte[1 << 20];
 
     /** Set last, since each new entry moves a folder's time. */
-    private final Map<Folder, Attributes> folderAttributes = new IdentityHashMap<>();
+    private final Map<Folder, Attributes> folderAttributes = new HashMap<>();
 
     Unpacking(TarReader archive, List<String> folders, Quota quota, ObjectSink sink) {
         this.archive = archive;
