@@ -5,9 +5,9 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
@@ -57,11 +57,13 @@ public final class LoadedVolume {
     }
 
     private final class Wait {
-        final BooleanSupplier isOver;
+        /** Given how many changes are saved. */
+        final LongPredicate isOver;
+
         final Consumer<Boolean> outcome;
         final Timer deadline = traffic.after(LONGEST_WAIT, () -> end(false));
 
-        Wait(BooleanSupplier isOver, Consumer<Boolean> outcome) {
+        Wait(LongPredicate isOver, Consumer<Boolean> outcome) {
             this.isOver = isOver;
             this.outcome = outcome;
         }
@@ -92,7 +94,6 @@ public final class LoadedVolume {
     /** What the last save of the latest run must cover. */
     private long lastChanges;
 
-    private long saved = -1;
     private long wanted;
     private long asked;
     private boolean awaitsTurn;
@@ -200,8 +201,7 @@ public final class LoadedVolume {
             unsavedSince = traffic.now();
         }
         askForSave();
-        saved = kept.saved();
-        return await(() -> saved >= changes, outcome);
+        return await(saved -> saved >= changes, outcome);
     }
 
     /** Has what was written so far saved, though nothing waits for that. */
@@ -211,27 +211,27 @@ public final class LoadedVolume {
     }
 
     void awaitLoaded(Consumer<Boolean> outcome) {
-        var _ = await(() -> state != State.LOADING && state != State.ENDED, outcome);
+        var _ = await(_ -> state != State.LOADING && state != State.ENDED, outcome);
     }
 
     void awaitOpen(Consumer<Boolean> outcome) {
-        var _ = await(this::isOpen, outcome);
+        var _ = await(_ -> isOpen(), outcome);
     }
 
     /** One that replaces the volume is over only at the volume's end. */
     void edit(VolumeEdit edit, Consumer<Boolean> outcome) {
         snapshotsOwed.add(edit.snapshot());
         kept.edit(edit);
-        var _ = await(() -> !snapshotsOwed.contains(edit.snapshot()), outcome);
+        var _ = await(_ -> !snapshotsOwed.contains(edit.snapshot()), outcome);
     }
 
     /** Its keeper makes the last save unasked. */
     void awaitSettled(Consumer<Boolean> outcome) {
-        var _ = await(this::isSettled, outcome);
+        var _ = await(this::isSettledBy, outcome);
     }
 
-    private Timer await(BooleanSupplier isOver, Consumer<Boolean> outcome) {
-        if (isOver.getAsBoolean() || end != null) {
+    private Timer await(LongPredicate isOver, Consumer<Boolean> outcome) {
+        if (isOver.test(kept.saved()) || end != null) {
             traffic.execute(this::review);
         }
         var wait = new Wait(isOver, outcome);
@@ -255,10 +255,10 @@ public final class LoadedVolume {
 
     private void review() {
         askForSave();
-        // The keeper's counters may rise meanwhile, and a later commit must not overtake an earlier one.
-        saved = kept.saved();
+        // The keeper's counters may rise meanwhile, and neither a later commit nor the run's end may overtake a commit.
+        long saved = kept.saved();
         for (Wait wait : List.copyOf(waits)) {
-            boolean succeeds = wait.isOver.getAsBoolean();
+            boolean succeeds = wait.isOver.test(saved);
             if (succeeds || end != null) {
                 wait.end(succeeds);
             }
@@ -298,7 +298,11 @@ public final class LoadedVolume {
 
     /** Whether no run has it mounted, and all that any wrote is in the bucket. */
     boolean isSettled() {
-        return !isMounted && isSaved(Math.max(lastChanges, written()));
+        return isSettledBy(kept.saved());
+    }
+
+    private boolean isSettledBy(long saved) {
+        return !isMounted && saved >= Math.max(lastChanges, written());
     }
 
     /** Whether anything was written since it was opened. */

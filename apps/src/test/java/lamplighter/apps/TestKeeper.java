@@ -52,6 +52,7 @@ final class TestKeeper implements Keeper {
         private long written;
         private long saved = -1;
         private boolean hasEnded;
+        private int looksUntilSaved;
 
         private Kept(String id, Listener listener) {
             this.id = id;
@@ -75,6 +76,11 @@ final class TestKeeper implements Keeper {
 
         void write() {
             written += hasEnded ? 0 : 1;
+        }
+
+        /** A real keeper's counter rises at any instant, and word of that comes later. */
+        void landsSaveAtLook(int look) {
+            looksUntilSaved = look;
         }
 
         void mount() {
@@ -149,6 +155,10 @@ final class TestKeeper implements Keeper {
 
         @Override
         public long saved() {
+            if (looksUntilSaved > 0 && --looksUntilSaved == 0) {
+                saved = written;
+                clock.after(REQUEST, () -> listener.saved(marks.merge(id, 1L, Long::sum)));
+            }
             return saved;
         }
     }

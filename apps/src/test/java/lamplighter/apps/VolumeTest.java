@@ -20,6 +20,8 @@ import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.beat.VolumeUse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one box does with its apps' volumes. */
 class VolumeTest {
@@ -134,6 +136,30 @@ class VolumeTest {
         keeper.isAway = false;
         box.pass(1);
         assertThat(shop.commits).containsExactly(new byte[] {1}, new byte[] {2});
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void theNextRunReadsItsStateOnlyAfterTheCommitsOfTheLast(int look) {
+        wake(shop);
+        keeper.isAway = true;
+        files().write();
+        shop.run().tenure.commit(new byte[] {1}, _ -> {});
+        var commitsBeforeRead = new ArrayList<Integer>();
+        var read = shop.reads;
+        shop.reads = reply -> {
+            commitsBeforeRead.add(shop.commits.size());
+            read.accept(reply);
+        };
+
+        shop.run().exit(Exit.INTERRUPTED);
+        shop.visit();
+        files().landsSaveAtLook(look);
+        box.pass(1);
+        keeper.isAway = false;
+        box.pass(2);
+
+        assertThat(commitsBeforeRead).containsOnly(1);
     }
 
     @Test
