@@ -42,6 +42,9 @@ final class SavesKept {
                 replacement = edit.order().restore() != null
                         ? listed.get(edit.order().restore())
                         : requireNonNullElse(edit.imported(), was);
+                if (replacement == null) {
+                    throw new Violation(SavesKept.class, "%s's %s restores no listed snapshot".formatted(writer, id));
+                }
             } else if (isPeriodic) {
                 writer.site.count(Outcome.PERIODIC_SNAPSHOT);
             }
