@@ -49,7 +49,7 @@ def only_the_owner_writes_its_part(history: History) -> Findings:
 
 @check("real apps")
 def one_copy_runs(history: History) -> Findings:
-    """Once a run of an app has started, no earlier run does anything. A container starts when it first reaches anything."""
+    """Once a run has started, no earlier run of its app does anything. A container starts at its first effect."""
     for runs in grouped(history.runs().values(), lambda run: run[0].app):
         runs.sort(key=lambda run: run[0].at)
         for earlier, later in itertools.pairwise(runs):

@@ -94,7 +94,7 @@ def _ask_state(method: str, body: str = "") -> socket.socket:
 
 
 def _first_effect() -> float:
-    """When the run could first act. A container may begin before that, so it sends a packet and a call, and notes the first answer."""
+    """When the run could first act. A container may begin earlier, so it awaits an answer to a packet or a call."""
     if "AUDIT_LOG" in os.environ:
         return time.time()
     with open("/etc/resolv.conf", encoding="latin-1") as settings:
