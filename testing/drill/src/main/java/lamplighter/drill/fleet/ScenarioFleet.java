@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The fleet that a scenario describes, and its operator. */
 public final class ScenarioFleet implements AutoCloseable {
-    private static final int DEFINED_AT_ONCE = 32;
+    private static final int DEFINED_AT_ONCE = 60;
 
     private final Scenario scenario;
     private final Path ownProgram;
