@@ -1,10 +1,12 @@
 package lamplighter.runner.cgroups;
 
+import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -250,8 +252,9 @@ public record Cgroup(String unified, Map<String, String> legacy) {
         }
     }
 
+    /** A file that was missing may exist by now, since another thread may have made the cgroup. */
     private static void failUnlessGone(Path file, IOException failure) {
-        if (!Files.notExists(file)) {
+        if (!(Throwables.getRootCause(failure) instanceof NoSuchFileException) && !Files.notExists(file)) {
             throw new UncheckedIOException(failure);
         }
     }
