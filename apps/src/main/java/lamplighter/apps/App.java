@@ -279,14 +279,7 @@ final class App {
         volume.open(known.volume(), opening -> {
             switch (opening) {
                 case HeldVolume.Opening.Open(LoadedVolume opened)
-                when known.volume() != null && isUntried(known) ->
-                    volume.snapshotBefore(versions.next(), opened, isTaken -> {
-                        if (isTaken) {
-                            queue(known);
-                        } else {
-                            stateWasRead(new AppTenure.State.Unavailable());
-                        }
-                    });
+                when known.volume() != null && isUntried(known) -> snapshotFirst(known, opened);
                 case HeldVolume.Opening.Open _ -> queue(known);
                 case HeldVolume.Opening.Unavailable _ -> stateWasRead(new AppTenure.State.Unavailable());
                 case HeldVolume.Opening.Lost(String why) -> {
@@ -294,6 +287,20 @@ final class App {
                     giveUpAndBar("state-lost", "the bucket has lost a part of its volume: " + why);
                 }
                 case HeldVolume.Opening.Failed(String why) -> startFailed(() -> outcomes.foundNoVolume(why, began));
+            }
+        });
+    }
+
+    private void snapshotFirst(AppTenure.State.Known known, LoadedVolume opened) {
+        if (box.early.giveWayToSnapshot(this, opened)) {
+            traffic.execute(() -> openVolume(known));
+            return;
+        }
+        volume.snapshotBefore(versions.next(), opened, isTaken -> {
+            if (isTaken) {
+                queue(known);
+            } else {
+                stateWasRead(new AppTenure.State.Unavailable());
             }
         });
     }
@@ -307,9 +314,7 @@ final class App {
 
     /** Whether its next run is of a deploy, or of a version that was set and has yet to take over from an older one. */
     private boolean isUntried(AppTenure.State.Known known) {
-        Definition fallback = known.nextRun().fallback();
-        return versions.hasTrial()
-                || (fallback != null && fallback.version() < versions.next().version());
+        return versions.hasTrial() || new NextRun(versions.next(), known.fallback()).isUntried();
     }
 
     /** While it is queued, its volume may end, or its next version get folders. It then begins again, and the answer is false. */

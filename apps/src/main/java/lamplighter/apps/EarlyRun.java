@@ -3,6 +3,7 @@ package lamplighter.apps;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Urgency;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * SEALED  -> OPENING   its {@link App} adopts it
  * OPENING -> ADOPTED   it can act, and has not given up. Its news goes to the app's {@link WatchedRun}.
  * SEALED  -> LOST      it is killed, or has ended
+ * OPENING -> LOST      it had given up, or has ended
  * </pre>
  */
 final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
@@ -56,6 +58,7 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
         if (run == null) {
             return false;
         }
+        withVolume(LoadedVolume::hold);
         String path = box.habitsOf(notice.definition()).readyPath();
         check = path == null ? null : new ReadyCheck(run, path, host.traffic());
         start = new Start(run, Urgency.ORPHAN, host, this::endStart);
@@ -83,6 +86,7 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
         adopter = heir;
         run().adopt(tenure, () -> {
             state = State.ADOPTED;
+            withVolume(LoadedVolume::release);
             host.events().adopted(notice.app().name());
             if (isReady) {
                 heir.wasReady();
@@ -95,17 +99,21 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
     /** Does nothing unless it is sealed. */
     void discard(String why) {
         if (isSealed()) {
+            leaveSealed(State.LOST);
             lose(why);
             run().kill();
         }
     }
 
-    /** What it has written goes with it, or the volume's opening would save that for another run. */
+    /** What it has written goes with it, or that would be saved for another run. */
     private void lose(String why) {
-        leaveSealed(State.LOST);
         host.events().lostEarlyRun(notice.app().name(), why);
-        if (volume != null && volume.isUnopened()) {
-            volume.close();
+        withVolume(LoadedVolume::discard);
+    }
+
+    private void withVolume(Consumer<LoadedVolume> order) {
+        if (volume != null) {
+            order.accept(volume);
         }
     }
 
@@ -172,8 +180,13 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
     public void gone(AppRun.Exit exit, String why) {
         if (adopter != null) {
             adopter.gone(exit, why);
+            if (state == State.OPENING) {
+                state = State.LOST;
+                lose(why);
+            }
             return;
         } else if (isSealed()) {
+            leaveSealed(State.LOST);
             lose(why);
         }
         whenGone.run();

@@ -86,7 +86,8 @@ final class EarlyRuns implements Arrivals.Listener {
                 && !notice.isRisky()
                 && definition.earlyStart().orElse(BY_DEFAULT)
                 && definition.schedule().isEmpty()
-                && !definition.isIncomplete();
+                && !definition.isIncomplete()
+                && (definition.folders().isEmpty() || !notice.state().nextRun().isUntried());
     }
 
     @Override
@@ -132,7 +133,8 @@ final class EarlyRuns implements Arrivals.Listener {
         EarlyRun run = review(app);
         if (run == null || !app.mayRun() || !app.isWanted()) {
             giveUp(one, NOT_NOW);
-        } else if (!Objects.equals(run.volume, app.volume.forRunOf(app.nextVersion()))) {
+        } else if (!app.volume.isReadyFor(app.nextVersion())
+                || !Objects.equals(run.volume, app.volume.forRunOf(app.nextVersion()))) {
             giveUp(one, "its volume has changed");
         } else {
             expected.remove(one.notice.app().id());
@@ -140,6 +142,15 @@ final class EarlyRuns implements Arrivals.Listener {
             box.host.starts().room().forget(run);
             app.adopt(run);
         }
+    }
+
+    /** A snapshot must have nothing of the version that follows it. Returns whether the volume has gone with a run. */
+    boolean giveWayToSnapshot(App app, LoadedVolume volume) {
+        Expected one = expected.get(app.tenure.app().id());
+        if (one != null) {
+            giveUp(one, "its volume is to have a snapshot first");
+        }
+        return volume.end() != null;
     }
 
     /** Whether the app has a run here that is not its own. It gets no other meanwhile. */

@@ -23,6 +23,9 @@ public interface Keeper {
 
         void save(long changes);
 
+        /** While it is held, it may be opened, but nothing is saved and no edit is made. A hold must begin before the opening. */
+        void setHeld(boolean isHeld);
+
         /** Answered by {@link Listener#edited}, or by the end if it replaces the volume. No run may have it then. */
         void edit(VolumeEdit edit);
 
@@ -38,7 +41,7 @@ public interface Keeper {
         /** The last change that output waits for, even one that the app has only just made. It is out of reach once the volume has failed. */
         long written();
 
-        /** The last change that is in the bucket. It is negative until the volume is opened. */
+        /** The last change that is in the bucket. It is negative until the volume is opened, and not held. */
         long saved();
     }
 

@@ -160,6 +160,21 @@ public final class LoadedVolume {
         ended(Keeper.Cause.CLOSED, "its box has closed it");
     }
 
+    /** Until {@link #release}, nothing that is written to it is saved, even once it is open. It must be unopened. */
+    void hold() {
+        kept.setHeld(true);
+    }
+
+    void release() {
+        kept.setHeld(false);
+    }
+
+    /** In place of a release. Whoever waits for its opening loads it again. */
+    void discard() {
+        kept.abandon();
+        ended(Keeper.Cause.OVERTAKEN, "its early run was lost");
+    }
+
     void measure() {
         kept.measure();
     }

@@ -194,6 +194,62 @@ class EarlyRunsTest {
         assertThat(keeper.loaded.getFirst().saved()).isNegative();
     }
 
+    @Test
+    void norIsItSavedIfTheRunIsLostWhileItsVolumeIsBeingOpened() {
+        TestKeeper keeper = noticeWithVolume();
+        keeper.isAway = true;
+        box.apps.claimed(
+                box.slot(), noticeOf(shop, 1, false, false, false).binding().sequence() + 1);
+        claim(shop);
+        shop.visit();
+        box.pass(1);
+        assertThat(keeper.requests).containsExactly("read", "open");
+
+        keeper.loaded.getFirst().write();
+        shop.run().exit(AppRun.Exit.INTERRUPTED);
+        keeper.isAway = false;
+        box.pass(5);
+
+        assertThat(keeper.loaded.getFirst().saved()).isNegative();
+        assertThat(shop.answers).containsExactly("200 from version 1");
+        assertThat(shop.complaints).isEmpty();
+    }
+
+    @Test
+    void norIfItIsFoundToHaveGivenUpAsItIsLetOut() {
+        TestKeeper keeper = noticeWithVolume();
+        keeper.loaded.getFirst().write();
+        shop.run().hasGivenUp = true;
+
+        claim(shop);
+        shop.visit();
+        box.pass(5);
+
+        assertThat(keeper.loaded.getFirst().saved()).isNegative();
+        assertThat(shop.answers).containsExactly("200 from version 1");
+        assertThat(shop.complaints).isEmpty();
+    }
+
+    @Test
+    void aVersionThatOwesASnapshotDoesNotStartEarly() {
+        shop.fallback = definition(0, "volume", "/data");
+
+        noticeWithVolume();
+
+        assertThat(box.runs).isEmpty();
+    }
+
+    @Test
+    void aSnapshotThatProvesToBeOwedHasNothingOfAnEarlyRun() {
+        TestKeeper keeper = noticeWithVolume();
+        keeper.loaded.getFirst().write();
+        shop.fallback = definition(0, "volume", "/data");
+
+        assertStartsAfresh("200 from version 1");
+        assertThat(keeper.loaded.getFirst().saved()).isNegative();
+        assertThat(keeper.requests).last().asString().startsWith("deploy-1-");
+    }
+
     private TestKeeper noticeWithVolume() {
         TestKeeper keeper = box.keepVolumes();
         keeper.marks.put("shop-1", 5L);
@@ -228,7 +284,8 @@ class EarlyRunsTest {
     }
 
     private Notice noticeOf(TestApp app, long generation, boolean planned, boolean mayRide, boolean isRisky) {
-        Notice usual = TestBox.notice(app.app(), new AppTenure.State.Known(null, app.definition, null, app.volume), 60);
+        Notice usual = TestBox.notice(
+                app.app(), new AppTenure.State.Known(null, app.definition, app.fallback, app.volume), 60);
         return new Notice(
                 app.app(),
                 usual.from(),

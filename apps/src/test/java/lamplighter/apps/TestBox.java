@@ -520,6 +520,7 @@ final class TestBox implements Machine, Tenure, Gate {
         final TestApp app;
         RunTenure tenure;
         double cpu;
+        boolean hasGivenUp;
         private final Definition definition;
         private final @Nullable LoadedVolume volume;
         private final Listener listener;
@@ -555,7 +556,7 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         public void adopt(RunTenure own, Runnable then) {
             tenure = own;
-            clock.execute(then);
+            clock.execute(hasGivenUp ? () -> exit(Exit.INTERRUPTED) : then);
         }
 
         void exit(Exit how) {

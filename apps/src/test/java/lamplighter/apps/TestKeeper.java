@@ -52,6 +52,8 @@ final class TestKeeper implements Keeper {
         private long written;
         private long saved = -1;
         private boolean hasEnded;
+        private boolean isHeld;
+        private boolean isOpened;
         private int looksUntilSaved;
 
         private Kept(String id, Listener listener) {
@@ -111,7 +113,8 @@ final class TestKeeper implements Keeper {
                 if (marks.getOrDefault(id, 0L) < floor) {
                     end(Cause.STATE_LOST);
                 } else {
-                    saved = 0;
+                    isOpened = true;
+                    saved = isHeld ? saved : 0;
                     listener.opened(marks.merge(id, 1L, Long::sum));
                 }
             });
@@ -120,12 +123,18 @@ final class TestKeeper implements Keeper {
         @Override
         public void save(long changes) {
             long cut = written;
-            if (changes > saved) {
+            if (changes > saved && !isHeld) {
                 request("save", () -> {
                     saved = Math.max(saved, cut);
                     listener.saved(marks.merge(id, 1L, Long::sum));
                 });
             }
+        }
+
+        @Override
+        public void setHeld(boolean next) {
+            isHeld = next;
+            saved = isOpened && !hasEnded ? 0 : saved;
         }
 
         @Override

@@ -34,12 +34,12 @@ import org.jspecify.annotations.Nullable;
  *             └── may be mounted, by one run at a time ──┘
  * </pre>
  *
- * An order to mount waits until the volume is loaded, and one to save until it is opened.
+ * An order to mount waits until the volume is loaded, and one to save or edit until it is opened and not held.
  */
 final class KeptVolume implements Loader.Listener, Mounting.Host {
     private static final System.Logger LOG = System.getLogger(KeptVolume.class.getName());
 
-    /** What an early run may write before it waits for the opening. */
+    /** What an early run may write before it waits for its adoption. */
     private static final long MOST_UNOPENED_BYTES = 16 << 20;
 
     /** What a closed volume has not deleted by then is left to its next owner. */
@@ -59,18 +59,22 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private @Nullable Mounting mounting;
     private @Nullable PacketGate gate;
 
-    /** The most that was asked to be saved before the opening, or -1. */
+    /** From the opening until it has a saver. */
+    private @Nullable Volume unattended;
+
+    /** The most that was asked to be saved before it had a saver, or -1. */
     private long wantedEarly = -1;
 
     /** How many changes the last save must cover. */
     private long closingAt = Long.MAX_VALUE;
 
-    /** Those that came before the opening. */
+    /** Those that came before it had a saver. */
     private final List<VolumeEdit> earlyEdits = new ArrayList<>(0);
 
     /** What follows the last save. */
     private @Nullable VolumeEdit replacement;
 
+    private boolean isHeld;
     private boolean isReplacing;
     private boolean wasMounted;
     private boolean isClosing;
@@ -122,6 +126,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                 case ToKeeper.Open open -> loader.open(open);
                 case ToKeeper.Mount mount -> mount(mount);
                 case ToKeeper.Save save -> save(save.changes());
+                case ToKeeper.Hold hold -> setHeld(hold.isHeld());
                 case ToKeeper.Edit edit -> edit(edit.edit());
                 case ToKeeper.Unmount _ -> unmount();
                 case ToKeeper.Close _ -> close();
@@ -148,17 +153,40 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             return;
         }
         shelf.keepOnly(volume.objects());
+        unattended = volume;
+        if (!isHeld) {
+            startSaver(volume, tree);
+        }
+        tell(new FromKeeper.Opened(handle, volume.mark().sequence()));
+        catchUp();
+    }
+
+    private void setHeld(boolean next) {
+        isHeld = next;
+        if (!isHeld && unattended != null) {
+            startSaver(unattended, requireNonNull(loaded));
+            wantedEarly = Math.max(wantedEarly, 0); // Its answer tells those who wait that the counters have moved.
+            catchUp();
+        }
+    }
+
+    private void startSaver(Volume volume, Loader.Loaded tree) {
+        unattended = null;
         saver = new Saver(volume, tree, loop, this::saved);
         saver.start(this::end);
         if (counters != null) {
             counters.setSaved(0);
         }
         tellGate();
-        tell(new FromKeeper.Opened(handle, volume.mark().sequence()));
-        if (wantedEarly >= 0) {
-            save(wantedEarly);
+    }
+
+    private void catchUp() {
+        if (saver != null) {
+            if (wantedEarly >= 0) {
+                save(wantedEarly);
+            }
+            earlyEdits.forEach(this::edit);
         }
-        earlyEdits.forEach(this::edit);
     }
 
     @Override

@@ -59,6 +59,9 @@ public sealed interface ToKeeper {
     /** @param changes a value of one of the {@link Counters}. {@link Long#MAX_VALUE} means all so far, lazy ones too. */
     record Save(int handle, long changes) implements ForVolume {}
 
+    /** A hold must begin before the {@link Open}. */
+    record Hold(int handle, boolean isHeld) implements ForVolume {}
+
     /** One that replaces the volume closes it first, and is answered by its end. */
     record Edit(int handle, VolumeEdit edit) implements ForVolume {}
 

@@ -16,6 +16,7 @@
  * Open       Opened                   Shuts out earlier owners. Send it right after Load, and the two overlap.
  * Mount      Mounted or NotMounted    Fills new folders from the image, and mounts the volume in a run's namespace.
  * Save       Saved                    Saves at least that many changes. All who ask meanwhile share the next put.
+ * Hold                                Begins or ends a hold, in which the volume may be opened, but is neither saved nor edited.
  * Edit       Edited, or Ended         Takes a snapshot; or closes the volume, and puts another version in its place.
  * Unmount    Unmounted, then Saved    Fails all calls on the mount, and saves. The volume stays open, and is cleaned.
  * Close      Ended, as CLOSED         Unmounts, saves for the last time, and forgets the volume.
@@ -37,8 +38,9 @@
  *   <li><b>Hold output.</b> Map the volume's {@link lamplighter.keeper.Counters}. Once a reply is in hand, read {@code written}. If {@code
  *       saved} is lower, send {@code Save} and wait for a {@code Saved} that covers it. Then check the lease. The keeper holds packets
  *       itself, and says {@code Wanted} when they need a {@code Save}. If it dies, its counters let nothing pass: end its runs.
- *   <li><b>Seal off early runs.</b> A mount before {@code Opened} works, but saves nothing, and its writes stall after 16 MiB. If the
- *       opening finds the volume changed, it ends as {@code OUTDATED}: kill the run, and load the volume again.
+ *   <li><b>Seal off early runs.</b> Hold the volume until the run is adopted, and abandon it if the run is lost. Its mount works, but
+ *       saves nothing, and its writes stall after 16 MiB. If the opening finds the volume changed, it ends as {@code OUTDATED}: kill the
+ *       run, and load the volume again.
  *   <li><b>Unmount after each kill.</b> A process that waits for the keeper can be neither frozen nor killed until it is answered or
  *       the mount is ended. Killing the keeper ends all its mounts.
  *   <li><b>Own the mount point.</b> Mount before the runtime starts, in a namespace that ends with the run. The keeper leaves a dead mount

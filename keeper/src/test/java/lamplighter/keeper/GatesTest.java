@@ -193,6 +193,33 @@ class GatesTest extends WithMachine {
     }
 
     @Test
+    void aHeldVolumeIsOpenedButSavedOnlyOnceItIsReleased() {
+        TestVolume owner = machine.open("shop").mount();
+        owner.run("echo old >a");
+        owner.close();
+
+        TestVolume lost = heldAfter("echo lost >a");
+        lost.send(new ToKeeper.Unmount(lost.handle));
+        lost.next(FromKeeper.Unmounted.class);
+        assertThat(lost.counters().saved()).isNegative();
+        lost.send(new ToKeeper.Abandon(lost.handle));
+        lost.end();
+
+        TestVolume adopted = heldAfter("echo adopted >>a");
+        adopted.send(new ToKeeper.Hold(adopted.handle, false));
+        assertThat(adopted.next(FromKeeper.Saved.class).changes()).isPositive();
+        assertThat(machine.open("shop").mount().run("cat a | xargs")).isEqualTo("old adopted");
+    }
+
+    private TestVolume heldAfter(String script) {
+        TestVolume early = machine.load("shop", 1);
+        early.send(new ToKeeper.Hold(early.handle, true));
+        early.mount().run(script);
+        early.open().send(new ToKeeper.Save(early.handle, Long.MAX_VALUE));
+        return early;
+    }
+
+    @Test
     void anEarlyRunMayEmptyWholeObjects() {
         TestVolume owner = machine.open("shop").mount();
         owner.run("head -c 2000000 /dev/urandom >old");

@@ -105,6 +105,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         }
 
         @Override
+        public void setHeld(boolean isHeld) {
+            link.send(new ToKeeper.Hold(handle, isHeld));
+        }
+
+        @Override
         public void abandon() {
             link.send(new ToKeeper.Abandon(handle));
         }

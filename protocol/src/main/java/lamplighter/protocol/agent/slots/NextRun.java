@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public record NextRun(Definition definition, @Nullable Definition fallback) {
     public static final NextRun UNDEFINED = new NextRun(Definition.NONE, null);
 
+    /** Whether it was set, and has yet to take over from an older version. */
+    public boolean isUntried() {
+        return fallback != null && fallback.version() < definition.version();
+    }
+
     static NextRun of(Versions versions) {
         return new NextRun(versions.next(), versions.fallback());
     }

@@ -6,12 +6,11 @@ import java.util.Set;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.state.app.AppRef;
-import lamplighter.protocol.state.binding.Binding;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.SimulatedFleet;
 
 /**
- * An early run is adopted only as the run that would have been started then, and one that is lost before the claim leaves nothing in its
+ * An early run is adopted only as the run that would have been started then, and one that is lost leaves nothing in its
  * volume (rule 24). No job starts early, and no version brings two boxes down that way. From its adoption on, the other checkers take
  * it for any run.
  */
@@ -53,16 +52,13 @@ final class EarlyRunsHold extends Checker {
     @Override
     public void lostEarlyRun(Agent agent, Notice notice, List<Long> writes) {
         fleet.world().counters().add(Milestone.EARLY_RUN_LOST);
-        Binding binding = history.binding(notice.slot());
-        if (binding != null && binding.generation() == notice.binding().generation()) {
-            lostWrites.addAll(writes);
-        }
+        lostWrites.addAll(writes);
     }
 
     @Override
     public void fileSaved(long number) {
         if (lostWrites.contains(number)) {
-            throw broken("write %d was saved, though its run had been lost before the claim".formatted(number));
+            throw broken("write %d was saved, though its run was never adopted".formatted(number));
         }
     }
 

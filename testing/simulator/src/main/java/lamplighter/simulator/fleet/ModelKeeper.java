@@ -94,6 +94,8 @@ public final class ModelKeeper implements Keeper {
         private long latest;
         private long written;
         private long saved = -1;
+        private long wantedEarly;
+        private boolean isHeld;
         private boolean wasMounted;
         private boolean hasEnded;
 
@@ -158,7 +160,7 @@ public final class ModelKeeper implements Keeper {
             latest = wasMounted ? latest : numberIn(volume.root());
             machine.fleet.observer().fileSaved(numberIn(volume.root())); // Its writer may never have heard of that.
             volume.attach(this, this::end);
-            saved = 0;
+            saved = isHeld ? saved : 0;
             long mark = volume.mark().sequence();
             tell(listener -> listener.opened(mark));
         }
@@ -168,8 +170,21 @@ public final class ModelKeeper implements Keeper {
             order(() -> saveThen(changes, () -> {}));
         }
 
+        @Override
+        public void setHeld(boolean next) {
+            order(() -> {
+                isHeld = next;
+                if (!isHeld && opened != null) {
+                    saved = 0;
+                    saveThen(wantedEarly, () -> {});
+                }
+            });
+        }
+
         private void saveThen(long changes, Runnable then) {
-            if (opened != null) {
+            if (isHeld) {
+                wantedEarly = Math.max(wantedEarly, changes);
+            } else if (opened != null) {
                 opened.save(Math.min(changes, written), result -> {
                     if (result instanceof SaveResult.Saved && !hasEnded) {
                         noteSaved();
