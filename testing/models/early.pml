@@ -27,7 +27,7 @@ bool guardLives = true, isFrozen, askedToOpen, saidReleased;
 
 /* The run, and what the kernel holds for it */
 byte runsGeneration, runsVersion, runsHead;
-bool executes, linkIsOpen, rulesAreThere = true, hasQueued, hasCalled, hasWritten, gaveUpPacket, gaveUpCall, hasTaintedVolume;
+bool executes, linkIsOpen, rulesAreThere = true, hasQueued, hasCalled, hasWritten, gaveUpPacket, gaveUpCall, isHeld;
 
 #define RUNS (executes && !isFrozen)
 
@@ -41,14 +41,10 @@ inline isTheRightRun() {
 
 inline lose() {
     phase = LOST; executes = false;
-    if
-    :: volumeIsOpen
-    :: else ->
 #ifndef WITHOUT_DROPPING_A_LOST_RUNS_WRITES
-        hasWritten = false;
+    hasWritten = false;
 #endif
-        hasTaintedVolume = hasWritten
-    fi
+    isHeld = false
 }
 
 init {
@@ -66,6 +62,9 @@ end:
     :: d_step {
         agentLives && phase == NONE && !isClaimed ->
         printf("the heir starts it early\n");
+#ifndef WITHOUT_HOLDING_ITS_VOLUME
+        isHeld = true;
+#endif
         phase = SEALED; executes = guardLives; runsGeneration = generation + 1; runsVersion = version; runsHead = head
     }
     :: d_step { agentLives && phase == SEALED -> printf("the heir discards it\n"); lose() }
@@ -116,7 +115,7 @@ end:
 #ifndef WITHOUT_A_LOOK_AT_ITS_CALLS
         :: gaveUpCall -> lose()
 #endif
-        :: else -> printf("its token is granted\n"); phase = ADOPTED; hasGranted = true
+        :: else -> printf("its token is granted\n"); phase = ADOPTED; hasGranted = true; isHeld = false
         fi
     }
 
@@ -152,7 +151,7 @@ end:
         RUNS && agentLives && hasGranted ->
         printf("it serves and commits\n"); mayAct(); isTheRightRun(); assert(!gaveUpPacket && !gaveUpCall)
     }
-    :: d_step { volumeIsOpen && hasWritten && !isFrozen && guardLives -> printf("its file is saved\n"); mayAct(); assert(!hasTaintedVolume) }
+    :: d_step { volumeIsOpen && !isHeld && hasWritten && !isFrozen && guardLives -> printf("its file is saved\n"); mayAct(); assert(phase == ADOPTED) }
 #ifdef WITHOUT_A_SEAL_THAT_NEEDS_NO_RULE
     :: d_step { RUNS && !rulesAreThere -> printf("a packet leaves\n"); mayAct() }
 #endif
