@@ -22,14 +22,16 @@ final class ArchiveUpload implements Upload {
 
     private final TarReader archive;
     private final Definition definition;
+    private final boolean mayBeEmpty;
     private final Executor protocol;
     private final LongConsumer progress;
     private final Semaphore room = new Semaphore(PUTS_AT_ONCE);
 
     /** @param progress hears how much of the archive has been read */
-    ArchiveUpload(InputStream in, Definition definition, Executor protocol, LongConsumer progress) {
+    ArchiveUpload(InputStream in, Definition definition, boolean mayBeEmpty, Executor protocol, LongConsumer progress) {
         archive = new TarReader(in);
         this.definition = definition;
+        this.mayBeEmpty = mayBeEmpty;
         this.protocol = protocol;
         this.progress = progress;
     }
@@ -60,7 +62,8 @@ final class ArchiveUpload implements Upload {
             public void drop(ObjectId object) {}
         };
         try {
-            return new Unpacking(archive, definition.folders(), Quota.of(definition.volumeBytes()), sink).run();
+            return new Unpacking(archive, definition.folders(), Quota.of(definition.volumeBytes()), sink)
+                    .run(mayBeEmpty);
         } catch (BadArchive | IOException e) {
             throw new OperatorException(
                     OperatorException.Kind.INVALID,

@@ -11,6 +11,7 @@ import lamplighter.node.operations.VolumeJson;
 import lamplighter.operator.volumes.VolumeCommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "import",
@@ -22,6 +23,9 @@ import picocli.CommandLine.Mixin;
 final class ImportVolumeCommand extends AppCommand {
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
+
+    @Option(names = "--allow-empty", description = "Accepts an archive with no members, so that the app starts afresh.")
+    private boolean allowEmpty;
 
     @Override
     protected int run() {
@@ -35,6 +39,7 @@ final class ImportVolumeCommand extends AppCommand {
                         .replace(definition -> new ArchiveUpload(
                                 in,
                                 definition,
+                                allowEmpty,
                                 operator.context().scheduler(),
                                 read -> progress()
                                         .update(

@@ -56,9 +56,13 @@ final class Unpacking {
         tree.setQuota(quota);
     }
 
-    Upload.Result run() throws IOException, BadArchive {
+    /** @param mayBeEmpty whether to take an archive with no member, which is what tar writes when it cannot find its files */
+    Upload.Result run(boolean mayBeEmpty) throws IOException, BadArchive {
+        Member first = archive.next();
+        BadArchive.when(
+                first == null && !mayBeEmpty, "it has no members. Add --allow-empty if the app is to start afresh");
         try {
-            for (Member member = archive.next(); member != null; member = archive.next()) {
+            for (Member member = first; member != null; member = archive.next()) {
                 add(member);
             }
             for (var folder : folderAttributes.entrySet()) {

@@ -76,8 +76,9 @@ class ArchiveIT {
                     spool.delete(object);
                 }
             };
-            byte[] root =
-                    new Unpacking(new TarReader(in), folders, quota, sink).run().root();
+            byte[] root = new Unpacking(new TarReader(in), folders, quota, sink)
+                    .run(false)
+                    .root();
             new Packing(new Export(new VolumeCopy(root, spool), folders), spool, new TarWriter(out), (_, _) -> {})
                     .run();
         }
@@ -121,6 +122,7 @@ class ArchiveIT {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             :                                                              ; it is empty
+            tar -c mistyped || true                                        ; it has no members
             tar -cz data                                                   ; it is not a tar archive
             tar -c data/big | head -c 100000                               ; it ends too soon
             tar -c data/file data/big | head -c 1024                       ; it ends too soon
