@@ -53,6 +53,9 @@ final class HeldVolume implements LoadedVolume.Holder {
     private @Nullable LoadedVolume loaded;
     private @Nullable Loss loss;
 
+    /** No later than when it was loaded. */
+    private LocalTick loadedAt = LocalTick.LONG_AGO;
+
     /** The latest mark that the app's record has, or will have with the slot's next write. */
     private long recorded;
 
@@ -122,6 +125,9 @@ final class HeldVolume implements LoadedVolume.Holder {
         LocalTick began = traffic.now();
         LoadedVolume ahead = loaded == null ? volumes.takeExpected(tenure.app(), stored, tenure.generation()) : loaded;
         LoadedVolume volume = ahead == null ? volumes.load(stored) : ahead;
+        if (loaded == null) {
+            loadedAt = ahead == null ? began : LocalTick.LONG_AGO;
+        }
         loaded = volume;
         recorded = stored.mark();
         volume.passTo(this);
@@ -129,7 +135,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         volume.awaitOpen(isOpen -> {
             LoadedVolume.End end = volume.end();
             if (isOpen && recorded == 0) {
-                store(then -> tenure.volumeSaved(volume.volume(), then), marked -> open(marked, volume, reply), reply);
+                storeFirstMark(volume, reply);
             } else if (isOpen) {
                 volumes.opened(tenure.app(), traffic.now().since(began));
                 reply.accept(new Opening.Open(volume));
@@ -143,6 +149,19 @@ final class HeldVolume implements LoadedVolume.Holder {
                 reply.accept(new Opening.Failed("its volume cannot be opened: " + end.reason()));
             }
         });
+    }
+
+    /** A volume whose mark is refused may lie in a bucket that the cluster is leaving, so the next try makes it afresh. */
+    private void storeFirstMark(LoadedVolume volume, Consumer<Opening> reply) {
+        store(
+                then -> tenure.volumeBegun(volume.volume(), loadedAt, then),
+                marked -> open(marked, volume, reply),
+                refusal -> {
+                    if (volume.equals(loaded) && recorded == 0) {
+                        close();
+                    }
+                    reply.accept(refusal);
+                });
     }
 
     /** Once the first mark is stored. */
@@ -258,7 +277,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     private void recordMark() {
         if (owesMark && loaded != null && (loaded.isSettled() || !loaded.isOpen())) {
             owesMark = false;
-            if (loaded.hasChanged() && loaded.volume().mark() > recorded) {
+            if (recorded > 0 && loaded.hasChanged() && loaded.volume().mark() > recorded) {
                 recorded = loaded.volume().mark();
                 tenure.volumeSaved(loaded.volume(), _ -> {});
             }

@@ -3,13 +3,22 @@ package lamplighter.operator.apps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.Session;
 import lamplighter.operator.fleet.FormatRaise;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.roster.Change;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +119,38 @@ class VolumeKeysTest extends DefinedFleet {
         moveShop();
 
         assertThat(stored().volume()).isEqualTo(new AppVolume(made.id(), null, 7));
+    }
+
+    @Test
+    void noVolumeBeginsInABucketThatTheClusterMayLeave() {
+        deploy("volume=/data");
+        var made = new CompletableFuture<AppVolume>();
+        cluster.serving(SHOP).makeVolume(made::complete);
+        AppVolume opened = world.await(made).savedUpTo(1);
+        propose(BucketMove.Stage.PROPOSED);
+
+        assertThat(begin(opened)).isNull();
+        assertThat(stored().volume().mark()).isZero();
+
+        propose(BucketMove.Stage.WITHDRAWN);
+        assertThat(begin(opened)).isEqualTo(opened);
+    }
+
+    private void propose(BucketMove.Stage stage) {
+        var move = new BucketMove("m", new BucketAddress("s3://new", null), stage, new StoreTime(0), 0, 0, List.of());
+        world.store(BucketMove.KEY, Json.encode(move));
+        world.await(Session.once(
+                cluster.context,
+                session -> session.roster()
+                        .thenCompose(_ -> session.amendRoster(roster -> Optional.of(Change.proposingMove(move.id()))
+                                .filter(_ -> roster.proposedMove() == null)))));
+        world.runFor(Duration.ofSeconds(30));
+    }
+
+    private AppVolume begin(AppVolume opened) {
+        var answer = new CompletableFuture<AppVolume>();
+        cluster.serving(SHOP).volumeBegun(opened, cluster.context.now(), answer::complete);
+        return world.await(answer);
     }
 
     @Test

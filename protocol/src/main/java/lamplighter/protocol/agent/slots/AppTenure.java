@@ -163,6 +163,15 @@ public interface AppTenure {
         stored.accept(saved);
     }
 
+    /**
+     * As {@link #volumeSaved}, for a volume's first mark. It answers null if a move to another bucket may leave the volume behind.
+     *
+     * @param loadedAt no later than when the keeper chose the bucket for it
+     */
+    default void volumeBegun(AppVolume saved, LocalTick loadedAt, Consumer<@Nullable AppVolume> stored) {
+        volumeSaved(saved, stored);
+    }
+
     /** Calls back, on any thread, once a save of its volume may be sent. Saves share the turns of commits, and give way as they do. */
     default void awaitTurnToSave(LocalTick lastSaved, Runnable turn) {
         turn.run();

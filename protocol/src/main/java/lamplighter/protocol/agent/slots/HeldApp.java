@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
@@ -20,6 +21,7 @@ import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.budget.Priority;
+import lamplighter.protocol.state.move.BucketMove;
 import org.jspecify.annotations.Nullable;
 
 /** An app of a {@link Holding} that has been asked for. */
@@ -274,6 +276,36 @@ final class HeldApp implements AppTenure {
                 .scheduler()
                 .execute(() ->
                         holding.definitions().storeVolume(this, new DefinitionEdit.VolumeSaved(app, saved), stored));
+    }
+
+    /**
+     * A mover stores its proposal, waits for the boxes, and then looks for volumes. This comes after the volume's head was stored, and
+     * looks for a proposal. So one of the two sees the other.
+     */
+    @Override
+    public void volumeBegun(AppVolume saved, LocalTick loadedAt, Consumer<@Nullable AppVolume> stored) {
+        Context context = ownership.context();
+        Consumer<Boolean> decide = isProposed -> {
+            if (saved.bucket() == null
+                    && (isProposed || context.bucketHealth().moves().wasUnderWaySince(loadedAt))) {
+                stored.accept(null);
+            } else {
+                holding.definitions().storeVolume(this, new DefinitionEdit.VolumeSaved(app, saved), stored);
+            }
+        };
+        context.scheduler().execute(() -> {
+            if (ownership.roster().proposedMove() == null) {
+                decide.accept(false);
+            } else {
+                RetriedReads.get(
+                        context,
+                        BucketMove.KEY,
+                        null,
+                        result -> decide.accept(BucketMove.in(result)
+                                .filter(move -> move.stage() != BucketMove.Stage.WITHDRAWN)
+                                .isPresent()));
+            }
+        });
     }
 
     @Override

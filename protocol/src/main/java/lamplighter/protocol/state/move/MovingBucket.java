@@ -323,14 +323,14 @@ public final class MovingBucket implements Bucket {
         if (isOn(known)) {
             route = null;
             created.keys().forEach(created::remove);
-            context.bucketHealth().moves().end();
+            context.bucketHealth().moves().end(context.now());
             context.report(Event.BUCKET_UNUSABLE, Crossing.FORGOTTEN.reason());
         }
     }
 
     private void end(Route known) {
         if (isOn(known)) {
-            context.bucketHealth().moves().end();
+            context.bucketHealth().moves().end(context.now());
             over = true;
             known.place().findAgain();
             known.target().arriving = false;
