@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -26,7 +28,6 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.volume.VolumeId;
 import lamplighter.volume.VolumeStore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the volumes of deleted apps. A note is stored before the app's record is dropped, and stays until a sweep long afterwards, so any
@@ -45,8 +46,8 @@ public final class DeletedVolumes {
     private static final Duration BETWEEN_LOOKS = Duration.ofMinutes(1);
     private static final int APPS_AT_ONCE = 4;
 
-    /** @param bucket where its volume is, or null for the cluster's own */
-    record Note(AppRef app, @Nullable String bucket) {}
+    /** @param buckets where its volumes may be, besides the cluster's own */
+    record Note(AppRef app, List<String> buckets) {}
 
     private record Stored(String key, Duration age) {
         boolean isOld() {
@@ -72,20 +73,27 @@ public final class DeletedVolumes {
                         : session.slots().stateOf(app.id(), stored.get().binding()))
                 .thenCompose(state -> {
                     AppVolume volume = state.versions().volume();
-                    if (volume != null) {
-                        return write(session, app, volume.bucket());
+                    if (volume == null && !state.hasLoss()) {
+                        return Futures.done();
                     }
-                    return state.hasLoss()
-                            ? session.roster()
-                                    .thenCompose(roster -> write(
-                                            session, app, roster.settings().volumeBucket()))
-                            : Futures.done();
+                    // A volume that was lost, and replaced, may lie in an earlier bucket.
+                    return session.roster()
+                            .thenCompose(roster -> write(
+                                    session,
+                                    app,
+                                    Stream.concat(
+                                                    Stream.ofNullable(volume)
+                                                            .map(AppVolume::bucket)
+                                                            .filter(Objects::nonNull),
+                                                    roster.settings().volumeBuckets().stream())
+                                            .distinct()
+                                            .toList()));
                 });
     }
 
-    private static CompletableFuture<Void> write(Session session, AppRow app, @Nullable String bucket) {
+    private static CompletableFuture<Void> write(Session session, AppRow app, List<String> buckets) {
         String key = notesOf(app.id()) + app.version();
-        return Futures.write(session.context(), new Write(key, null, Json.encode(new Note(app.ref(), bucket))))
+        return Futures.write(session.context(), new Write(key, null, Json.encode(new Note(app.ref(), buckets))))
                 .thenRun(() -> {});
     }
 
@@ -170,7 +178,7 @@ public final class DeletedVolumes {
         var found = new ArrayList<VolumeStore>();
         List<Context> buckets = Stream.concat(
                         Stream.of(session.context()),
-                        Stream.ofNullable(note.bucket()).map(bucket -> VolumeStore.inBucket(session.context(), bucket)))
+                        note.buckets().stream().map(bucket -> VolumeStore.inBucket(session.context(), bucket)))
                 .toList();
         return Fanout.each(
                         buckets,
@@ -184,11 +192,12 @@ public final class DeletedVolumes {
                                         .distinct()
                                         .forEach(id -> found.add(new VolumeStore(bucket, id)))))
                 .thenCompose(_ -> session.roster())
-                .thenCompose(_ ->
-                        session.catalogs().read(List.of(Range.ofName(note.app().name()))))
-                .thenCompose(catalog -> {
-                    AppRow app = catalog.app(note.app().name());
-                    if (app != null && app.id().equals(note.app().id())) {
+                .thenCompose(_ -> found.isEmpty()
+                        ? byName(session, note.app())
+                        : byId(session, note.app().id()))
+                .thenCompose(living -> {
+                    if (living.isPresent()) {
+                        AppRow app = living.get();
                         return app.isDeleting() ? completedFuture(false) : areAllInUse(session, app, found);
                     }
                     return Fanout.each(found, 1, volume -> {
@@ -198,6 +207,25 @@ public final class DeletedVolumes {
                             })
                             .thenApply(_ -> true);
                 });
+    }
+
+    /** A restore may have given the app another name. */
+    private static CompletableFuture<Optional<AppRow>> byId(Session session, AppId id) {
+        return session.catalogs()
+                .read(List.of(Range.NAMES))
+                .thenApply(catalog -> catalog.rows()
+                        .filter(AppRow.class::isInstance)
+                        .map(AppRow.class::cast)
+                        .filter(app -> app.id().equals(id) && !app.isGone())
+                        .findAny());
+    }
+
+    /** It reads far less, and will do where there is nothing to delete. */
+    private static CompletableFuture<Optional<AppRow>> byName(Session session, AppRef ref) {
+        return session.catalogs()
+                .read(List.of(Range.ofName(ref.name())))
+                .thenApply(catalog -> Optional.ofNullable(catalog.app(ref.name()))
+                        .filter(app -> app.id().equals(ref.id())));
     }
 
     /** A paused sweep may yet delete any other, and only the note keeps a restore away from that. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -37,15 +38,19 @@ public final class StoredVolumes {
     public static CompletableFuture<Map<AppId, AppVolume>> find(
             Context context, Collection<String> others, @Nullable AppId app) {
         String ids = app == null ? "" : AppVolume.idPrefix(app);
+        // The notes first, since a note goes only after its volumes.
+        return DeletedVolumes.noted(context, ids).thenCompose(deleted -> latest(context, others, ids, deleted));
+    }
+
+    private static CompletableFuture<Map<AppId, AppVolume>> latest(
+            Context context, Collection<String> others, String ids, Set<AppId> deleted) {
         var found = new TreeMap<AppId, AppVolume>();
         var writtenAt = new HashMap<AppId, StoreTime>();
         List<Optional<String>> buckets = Stream.concat(
                         Stream.of(Optional.<String>empty()),
                         others.stream().distinct().map(Optional::of))
                 .toList();
-        // The notes first, since a note goes only after its volumes.
-        return DeletedVolumes.noted(context, ids)
-                .thenCompose(deleted -> Fanout.each(
+        return Fanout.each(
                         buckets,
                         1,
                         bucket -> eachHead(
@@ -58,31 +63,33 @@ public final class StoredVolumes {
                                         .ifPresent(owner -> {
                                             writtenAt.put(owner, at);
                                             found.put(owner, new AppVolume(id.value(), bucket.orElse(null), 1));
-                                        }))))
+                                        })))
                 .thenApply(_ -> found);
     }
 
-    /** Where the cluster would have put it. */
-    public static CompletableFuture<Optional<AppVolume>> of(Context context, Roster roster, AppId app) {
+    /** For a living app that has lost its record. If a deletion has a note of it, a restore has since made the volume that it last wrote to. */
+    public static CompletableFuture<Optional<AppVolume>> lastUsedBy(Context context, Roster roster, AppId app) {
         return roster.format() < Format.NEWEST
                 ? completedFuture(Optional.empty())
-                : find(
-                                context,
-                                Stream.ofNullable(roster.settings().volumeBucket())
-                                        .toList(),
-                                app)
+                : latest(context, roster.settings().volumeBuckets(), AppVolume.idPrefix(app), Set.of())
                         .thenApply(found -> Optional.ofNullable(found.get(app)));
     }
 
+    private static CompletableFuture<Void> eachHead(
+            Context inBucket, String ids, BiConsumer<VolumeId, StoreTime> head) {
+        return eachObject(inBucket, ids, (id, entry) -> {
+            if (VolumeId.isHeadKey(entry.key())) {
+                head.accept(id, entry.modified());
+            }
+        });
+    }
+
     /** It keeps no page, since there is a key for each MiB. */
-    public static CompletableFuture<Void> eachHead(Context inBucket, String ids, BiConsumer<VolumeId, StoreTime> head) {
+    public static CompletableFuture<Void> eachObject(
+            Context inBucket, String ids, BiConsumer<VolumeId, ListResult.Entry> object) {
         var listed = new CompletableFuture<Void>();
         RetriedReads.list(inBucket, AppVolume.KEYS + ids, page -> {
-            for (ListResult.Entry entry : page.entries()) {
-                VolumeId.ofKey(entry.key())
-                        .filter(_ -> VolumeId.isHeadKey(entry.key()))
-                        .ifPresent(id -> head.accept(id, entry.modified()));
-            }
+            page.entries().forEach(entry -> VolumeId.ofKey(entry.key()).ifPresent(id -> object.accept(id, entry)));
             if (page.continuation() == null) {
                 listed.complete(null);
             }

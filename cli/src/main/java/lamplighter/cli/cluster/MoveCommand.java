@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.URI;
 import java.time.Clock;
+import java.util.List;
 import java.util.Objects;
 import lamplighter.cli.common.Words;
 import lamplighter.node.BucketOptions;
@@ -60,14 +61,14 @@ final class MoveCommand extends FoundingCommand {
         var move = await(context -> completedFuture(
                 new ClusterMove(node().wholeBucket().sentBy(context.sender()), node().buckets(), address, progress())));
         if (!await(_ -> move.hasBegun())) {
-            String volumeBucket =
-                    await(ClusterSettings::show).roster().settings().volumeBucket();
-            if (volumeBucket != null
+            List<String> volumeBuckets =
+                    await(ClusterSettings::show).roster().settings().volumeBuckets();
+            if (!volumeBuckets.isEmpty()
                     && (to.service() != location().service()
                             || !Objects.equals(target.endpoint(), source.endpoint()))) {
                 throw OperatorException.conflict(
                         "nothing was moved: the volumes in %s could not be reached from another store. Use 'lamplighter backup' and 'lamplighter restore'"
-                                .formatted(volumeBucket));
+                                .formatted(String.join(" and ", volumeBuckets)));
             }
             try (var examiner = new Node(Role.CLI, "move", target, Clock.systemUTC())) {
                 prepare(examiner, to);

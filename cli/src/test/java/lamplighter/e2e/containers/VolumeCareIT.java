@@ -121,6 +121,9 @@ class VolumeCareIT {
         add("customer", "note-kept");
         cluster.ok("cluster", "set", "volume-bucket=");
         create("neighbour");
+        assertThat(cluster.run("cluster", "move", "--to", "s3://far", "--to-endpoint", "http://127.0.0.1:1")
+                        .err())
+                .contains("the volumes in s3://fleet-data could not be reached");
         JsonNode volume = cluster.json("volumes", "show", "customer");
         assertThat(volume.path("bucket").asText()).isEqualTo("s3://fleet-data");
         String backup = dir.resolve("backup").toString();
@@ -207,7 +210,10 @@ class VolumeCareIT {
                 .toList();
     }
 
+    /** Without the periodic ones, which come with the time. */
     private List<String> snapshots(String app) {
-        return cluster.json("volumes", "show", app).path("snapshots").findValuesAsText("id");
+        return cluster.json("volumes", "show", app).path("snapshots").findValuesAsText("id").stream()
+                .filter(id -> !id.matches("(hourly|daily)-.*"))
+                .toList();
     }
 }

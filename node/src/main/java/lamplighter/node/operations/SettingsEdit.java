@@ -20,16 +20,15 @@ import lamplighter.operator.Session;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.recovery.RideNotice;
+import lamplighter.operator.volumes.VolumeBucketClaim;
 import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.kernel.calls.Futures;
-import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.Wire;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.s3.Location;
-import lamplighter.volume.VolumeStore;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of {@code cluster set}, all checked before any is applied. */
@@ -69,13 +68,17 @@ public final class SettingsEdit {
             throw refusal("a rehearsal keeps its volumes in its own bucket");
         }
         FormatCheck.requireNewest(roster, "volume-bucket");
-        return Session.once(
-                        operator.context(),
-                        session -> Futures.list(
-                                VolumeStore.inBucket(session.context(), volumeBucket), AppVolume.KEYS + "none/"))
+        return Session.once(operator.context(), session -> VolumeBucketClaim.make(session, volumeBucket))
                 .exceptionally(failure -> {
                     throw refusal("%s must exist, at the same endpoint and for the same credentials: %s"
                             .formatted(volumeBucket, Futures.cause(failure).getMessage()));
+                })
+                .thenAccept(isOurs -> {
+                    if (!isOurs) {
+                        throw refusal(
+                                "%1$s holds the volumes of another cluster. Give this one a prefix of its own, as in %1$s/NAME"
+                                        .formatted(volumeBucket));
+                    }
                 });
     }
 

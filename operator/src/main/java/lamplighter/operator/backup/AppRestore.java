@@ -178,7 +178,11 @@ public final class AppRestore {
         return app.read()
                 .thenCompose(found -> (found.volume() != null
                                 ? completedFuture(Optional.<AppVolume>empty())
-                                : StoredVolumes.of(context, found.roster(), saved.id()))
+                                : StoredVolumes.find(
+                                                context,
+                                                found.roster().settings().volumeBuckets(),
+                                                saved.id())
+                                        .thenApply(all -> Optional.ofNullable(all.get(saved.id()))))
                         .thenCompose(stored -> {
                             if (copy.isEmpty() && stored.isEmpty()) {
                                 return completedFuture(Optional.empty());

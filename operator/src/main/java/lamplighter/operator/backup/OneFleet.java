@@ -56,6 +56,11 @@ final class OneFleet {
         return purpose == Purpose.REHEARSAL;
     }
 
+    /** The backup's other buckets are at its own store. */
+    boolean isAtAnotherStore() {
+        return backup.origin() != null && !backup.origin().sharesItsStoreWith(target);
+    }
+
     /** Comes before anything is touched, so that most refusals change nothing. */
     CompletableFuture<Void> check(Context context) {
         return Session.once(context, this::findRival).thenCompose(_ -> stopRival(context, false));
@@ -117,7 +122,7 @@ final class OneFleet {
         } else if (isRehearsal()
                 && !holdsARehearsal
                 && (!isEmpty
-                        || target.bucket().equals(backup.choices().settings().volumeBucket())
+                        || backup.choices().settings().volumeBuckets().contains(target.bucket())
                         || (target.equals(backup.origin()) && !isOfARehearsal))) {
             throw refusal("a rehearsal needs an empty bucket of its own, with no 'init'");
         } else if (isOfARehearsal && purpose == Purpose.UNSTATED) {

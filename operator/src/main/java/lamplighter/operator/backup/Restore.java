@@ -105,7 +105,12 @@ public final class Restore implements Replacement {
 
     @Override
     public RosterChoices choices() {
-        return backup.fleet().choices();
+        RosterChoices saved = backup.fleet().choices();
+        return reachesItsVolumeBuckets() ? saved : saved.withoutVolumeBuckets();
+    }
+
+    private boolean reachesItsVolumeBuckets() {
+        return oneFleet == null || !(oneFleet.isRehearsal() || oneFleet.isAtAnotherStore());
     }
 
     @Override
@@ -127,7 +132,7 @@ public final class Restore implements Replacement {
         if (volumes == null) {
             volumes = fleet.format() < Format.NEWEST
                     ? completedFuture(Map.of())
-                    : new VolumesIn(backup, isRehearsal(), rebuild).restore(app -> rows.app(app) != null);
+                    : new VolumesIn(backup, choices().settings(), rebuild).restore(app -> rows.app(app) != null);
         }
         return volumes.thenCompose(records -> rebuild.eachSlot(
                         fleet.slots(),

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import lamplighter.operator.Session;
 import lamplighter.operator.StoredVolumes;
 import lamplighter.operator.recovery.Rebuild;
@@ -18,6 +17,7 @@ import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.volume.ReadResult;
 import lamplighter.volume.Retention;
 import lamplighter.volume.View;
@@ -25,21 +25,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a backup's volumes into a halted fleet, and deletes none. An app's present volume gets the backup's files after a snapshot, and
- * is left as it is if the backup has none. A rehearsal looks in no bucket but its own.
+ * is left as it is if the backup has none.
  */
 final class VolumesIn {
     private static final int AT_ONCE = 8;
 
     private final BackupReader backup;
-    private final boolean isRehearsal;
+    private final Settings settings;
     private final Rebuild rebuild;
     private final Session session;
     private final Download.Meter meter;
     private final Map<AppId, AppVolume> records = new HashMap<>();
 
-    VolumesIn(BackupReader backup, boolean isRehearsal, Rebuild rebuild) {
+    /** @param settings the backup's, less the buckets that this fleet cannot or must not use */
+    VolumesIn(BackupReader backup, Settings settings, Rebuild rebuild) {
         this.backup = backup;
-        this.isRehearsal = isRehearsal;
+        this.settings = settings;
         this.rebuild = rebuild;
         session = rebuild.session();
         meter = Download.Meter.showing("Restoring volumes", rebuild.progress());
@@ -56,10 +57,9 @@ final class VolumesIn {
                 }
             });
         }
-        List<String> buckets = Stream.concat(
-                        recorded.values().stream().map(AppVolume::bucket), Stream.of(usualBucket()))
-                .filter(bucket -> bucket != null && !isRehearsal)
-                .toList();
+        List<String> buckets = settings.withVolumesIn(
+                        session.rosters().roster().settings().volumeBuckets())
+                .volumeBuckets();
         return StoredVolumes.find(session.context(), buckets, null)
                 .thenCompose(present -> {
                     records.putAll(present);
@@ -72,7 +72,7 @@ final class VolumesIn {
     }
 
     private CompletableFuture<?> restore(AppId app, AppVolume recorded, @Nullable AppVolume present) {
-        var fresh = new AppVolume(AppVolume.newId(app, session.context()), usualBucket(), 0);
+        var fresh = new AppVolume(AppVolume.newId(app, session.context()), settings.volumeBucket(), 0);
         Optional<VolumeCopy> copy = backup.volume(app);
         if (copy.isEmpty()) {
             if (recorded.mark() > 0) {
@@ -99,9 +99,5 @@ final class VolumesIn {
                             .thenCompose(edit -> heads.edit(edit, rebuild::confirmHalt))
                             .thenAccept(mark -> records.put(app, heads.volume().savedUpTo(mark.sequence())));
                 });
-    }
-
-    private @Nullable String usualBucket() {
-        return isRehearsal ? null : backup.fleet().choices().settings().volumeBucket();
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -39,6 +40,7 @@ import lamplighter.protocol.state.move.Frozen;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.volume.VolumeId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,16 +137,16 @@ final class Proposal {
                                 .thenCompose(lead -> decide(proposal, BucketMove.Stage.BEGUN, lead)));
     }
 
-    /** A move carries none, and the old bucket is emptied afterwards. */
+    /** A move carries none, and the old bucket is emptied afterwards. One that is being imported may have no head yet. */
     private CompletableFuture<Optional<String>> objectionToVolumes() {
-        int[] heads = {0};
+        var volumes = new HashSet<VolumeId>();
         return (fleet.rosters().roster().format() < Format.NEWEST
                         ? Futures.done()
-                        : StoredVolumes.eachHead(source, "", (_, _) -> heads[0]++))
+                        : StoredVolumes.eachObject(source, "", (id, _) -> volumes.add(id)))
                 .thenApply(_ -> Optional.of(
                                 "the bucket holds volumes (%d), which a move would leave behind. Stop the boxes, run 'lamplighter backup DIR', and then 'lamplighter restore DIR %s'"
-                                        .formatted(heads[0], proposed.to().flags()))
-                        .filter(_ -> heads[0] > 0));
+                                        .formatted(volumes.size(), proposed.to().flags()))
+                        .filter(_ -> !volumes.isEmpty()));
     }
 
     /** The beat of a box that has stopped or is silent must be carried too, and the target may not take its name. */

@@ -190,7 +190,7 @@ public final class Recovery {
 
     private RosterChoices chosen() {
         return replacement
-                .map(backup -> backup.choices().keepingKeyOf(choices))
+                .map(backup -> backup.choices().replacing(choices))
                 .orElse(choices)
                 .withRehearsal(isRehearsal || choices.settings().rehearsal());
     }

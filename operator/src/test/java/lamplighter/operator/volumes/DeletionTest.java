@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Progress;
+import lamplighter.operator.Session;
 import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.move.ClusterMove;
 import lamplighter.operator.recovery.LostApps;
+import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
@@ -116,6 +118,22 @@ class DeletionTest extends WithVolumes {
     }
 
     @Test
+    void anAppThatIsRestoredUnderAnotherNameIsSafeFromTheSweeps() {
+        backUp();
+        world.await(cluster.changes.deleteApp(SHOP));
+        world.await(restoringApp(cluster.context, SHOP, "renamed"));
+
+        startAnEdge();
+        world.runFor(ofMinutes(2));
+        world.setClockStep(Duration.ofHours(1));
+        world.runFor(ofMinutes(2));
+
+        assertThat(keysOf(volumeOf("renamed"))).isNotEmpty();
+        assertThat(text("renamed")).isEqualTo("first of " + SHOP);
+        assertThat(world.keys(AppVolume.KEYS + ".deleted/")).isEmpty();
+    }
+
+    @Test
     void aRecoveryKeepsVolumesEvenOfAppsWhoseStateIsLost() {
         int slot = cluster.routed(SHOP).app().slot();
         Versions before = versions(SHOP);
@@ -130,6 +148,57 @@ class DeletionTest extends WithVolumes {
         assertThat(volumeOf(SHOP).id()).isEqualTo(before.volume().id());
         assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
         assertThat(text(BLOG)).isEqualTo("first of " + BLOG);
+    }
+
+    @Test
+    void anAppWhoseStateIsLostGetsItsVolumeFromAnEarlierBucket() {
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        cluster.add("c.example", null);
+        define("c.example");
+        replace("c.example", "private");
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://later")));
+
+        loseTheStateOf("c.example");
+
+        assertThat(volumeOf("c.example")).isNotNull();
+        assertThat(text("c.example")).isEqualTo("private");
+    }
+
+    @Test
+    void aVolumeBucketServesOneCluster() {
+        var other = new TestCluster(2, 2);
+        assertThat(claim(cluster)).isTrue();
+        assertThat(claim(cluster)).as("a repeat").isTrue();
+        world.keys("s3://data/").forEach(key -> other.world.store(key, world.body(key)));
+
+        assertThat(claim(other)).isFalse();
+    }
+
+    private static boolean claim(TestCluster by) {
+        return by.world.await(Session.once(by.context, session -> VolumeBucketClaim.make(session, "s3://data")));
+    }
+
+    @Test
+    void anAppThatWasDeletedAndRestoredKeepsItsVolumeThroughALossOfState() {
+        backUp();
+        world.await(cluster.changes.deleteApp(SHOP));
+        restoreApp(SHOP);
+        AppVolume restored = volumeOf(SHOP);
+
+        loseTheStateOf(SHOP);
+
+        assertThat(volumeOf(SHOP)).extracting(AppVolume::id).isEqualTo(restored.id());
+    }
+
+    /** And accepts the loss. */
+    private void loseTheStateOf(String app) {
+        int slot = cluster.routed(app).app().slot();
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.erase(Binding.key(slot));
+        assertThat(cluster.recover().lostApps()).contains(app);
+        cluster.startBoxes("a", "b");
+        world.await(LostApps.confirm(cluster.context, List.of(app)));
+        define(app);
     }
 
     @Test

@@ -16,6 +16,7 @@ import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.backup.AppRestore;
+import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.backup.Restore;
 import lamplighter.operator.fleet.ClusterSettings;
@@ -25,6 +26,7 @@ import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
@@ -128,6 +130,28 @@ class VolumeBackupTest extends WithVolumes {
         assertThat(copy.status().roster().settings().volumeBucket()).isNull();
         copy.world.await(copy.changes.deleteApp("c.example"));
         assertThat(copy.world.takeCalls()).noneMatch(call -> call.key().startsWith("s3://data"));
+    }
+
+    @Test
+    void aRestoreAtAnotherStoreNeedsNoVolumeBucketThere() {
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        cluster.add("c.example", null);
+        define("c.example");
+        replace("c.example", "real");
+        world.await(Backup.run(cluster.context, new BucketAddress("s3://old", null), archive, Progress.NONE));
+        TestCluster far = emptyBucket();
+        far.world.failUnder("s3://data");
+
+        far.world.await(Restore.of(archive, Progress.NONE)
+                .checkingKeys(false)
+                .into(
+                        new BucketAddress("az://new", null),
+                        _ -> new PrefixedBucket(far.context.bucket(), "gone/"),
+                        Purpose.SOURCE_IS_GONE)
+                .run(far.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
+
+        assertThat(text(far, "c.example")).isEqualTo("real");
+        assertThat(far.status().roster().settings().volumeBucket()).isNull();
     }
 
     @Test

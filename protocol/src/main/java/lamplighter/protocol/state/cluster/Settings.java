@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Format4;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param secretKey the public key that new secrets are sealed to
  * @param rehearsal whether the cluster is a restored copy whose apps may reach nothing. No command changes it.
  * @param volumeBucket where new volumes go, or null for the cluster's own bucket
+ * @param volumeBuckets every bucket that has been the {@code volumeBucket}, and so may hold volumes
  */
 public record Settings(
         long leaseMillis,
@@ -50,8 +53,11 @@ public record Settings(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String secretKey,
 
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean rehearsal,
-        @Format4 @Nullable String volumeBucket) {
-    public static final Settings DEFAULT = new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false, null);
+        @Format4 @Nullable String volumeBucket,
+
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> volumeBuckets) {
+    public static final Settings DEFAULT =
+            new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false, null, List.of());
 
     /** Part of the bucket's format, so that it holds for every backup and copy, however old. */
     public static final Duration LONGEST_RIDE = Duration.ofHours(24);
@@ -101,7 +107,22 @@ public record Settings(
     }
 
     public Settings withVolumeBucket(@Nullable String value) {
-        return with(next -> next.volumeBucket = value);
+        return with(next -> next.volumeBucket = value)
+                .withVolumesIn(Stream.ofNullable(value).toList());
+    }
+
+    /** Adds to the buckets that may hold volumes. */
+    public Settings withVolumesIn(List<String> buckets) {
+        return with(next -> next.volumeBuckets = Stream.concat(volumeBuckets.stream(), buckets.stream())
+                .distinct()
+                .toList());
+    }
+
+    public Settings withoutVolumeBuckets() {
+        return with(next -> {
+            next.volumeBucket = null;
+            next.volumeBuckets = List.of();
+        });
     }
 
     public Settings withRehearsal(boolean value) {
@@ -173,6 +194,7 @@ public record Settings(
         private @Nullable String secretKey = secretKey();
         private boolean rehearsal = rehearsal();
         private @Nullable String volumeBucket = volumeBucket();
+        private List<String> volumeBuckets = volumeBuckets();
 
         Settings build() {
             return new Settings(
@@ -187,7 +209,8 @@ public record Settings(
                     rideMillis,
                     secretKey,
                     rehearsal,
-                    volumeBucket);
+                    volumeBucket,
+                    volumeBuckets);
         }
     }
 }

@@ -1,9 +1,15 @@
 package lamplighter.protocol.state.move;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code --bucket} and {@code --endpoint} say. */
 public record BucketAddress(String bucket, @Nullable String endpoint) {
+
+    public boolean sharesItsStoreWith(BucketAddress other) {
+        return bucket.split(":", 2)[0].equals(other.bucket.split(":", 2)[0])
+                && Objects.equals(endpoint, other.endpoint);
+    }
 
     public String flags() {
         return "--bucket " + bucket + (endpoint == null ? "" : " --endpoint " + endpoint);

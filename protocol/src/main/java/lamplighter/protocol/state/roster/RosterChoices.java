@@ -27,16 +27,21 @@ public record RosterChoices(long epoch, Settings settings, SortedSet<String> dra
         return new RosterChoices(otherEpoch, settings, drained, classes);
     }
 
-    /** The key in a backup may have been retired since, or be on no box. So one that the fleet has now stays. */
-    public RosterChoices keepingKeyOf(RosterChoices present) {
+    /** The key in a backup may have been retired since, or be on no box. So one that the fleet has now stays, as do its volumes. */
+    public RosterChoices replacing(RosterChoices present) {
         String key = present.settings.secretKey();
-        return key == null ? this : new RosterChoices(epoch, settings.withSecretKey(key), drained, classes);
+        Settings next = settings.withVolumesIn(present.settings.volumeBuckets());
+        return new RosterChoices(epoch, key == null ? next : next.withSecretKey(key), drained, classes);
+    }
+
+    public RosterChoices withoutVolumeBuckets() {
+        return new RosterChoices(epoch, settings.withoutVolumeBuckets(), drained, classes);
     }
 
     /** A rehearsal keeps its volumes in its own bucket, away from those of the real apps, whose ids it has. */
     public RosterChoices withRehearsal(boolean value) {
         Settings next = settings.withRehearsal(value);
-        return new RosterChoices(epoch, value ? next.withVolumeBucket(null) : next, drained, classes);
+        return new RosterChoices(epoch, value ? next.withoutVolumeBuckets() : next, drained, classes);
     }
 
     /** A roster that starts afresh with these choices. */
