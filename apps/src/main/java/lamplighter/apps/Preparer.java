@@ -38,6 +38,8 @@ public final class Preparer {
     /** Beyond this, apps go unprepared. */
     private static final int MOST_QUEUED = 512;
 
+    private static final Duration QUICK_FAILURE = Duration.ofSeconds(5);
+
     /** Fetches something that one app needs. */
     @FunctionalInterface
     public interface Step {
@@ -262,21 +264,30 @@ public final class Preparer {
             fetched(job.definition());
         };
         if (step == null) {
-            imageOnly.fetch(app, job.definition(), job.urgency(), _ -> {}, failure -> fallBack(job, failure, ended));
+            imageOnly.fetch(
+                    app, job.definition(), job.urgency(), _ -> {}, failure -> fallBack(job, began, failure, ended));
         } else {
             running.put(app, job);
             step.run(app, job.definition(), job.urgency(), ended);
         }
     }
 
-    /** An app whose next version cannot be had starts the last that served, so that one's image will do. */
-    private void fallBack(Job job, Optional<String> failure, Consumer<Optional<String>> ended) {
+    /**
+     * An app whose next version cannot be had starts the last that served, so that one's image will do. Not so after a slow failure, since
+     * the start tries the next version first, and its visitors would wait as long.
+     */
+    private void fallBack(Job job, LocalTick began, Optional<String> failure, Consumer<Optional<String>> ended) {
         Definition fallback = job.notice.state().fallback();
         if (failure.isEmpty() || fallback == null) {
             ended.accept(failure);
         } else {
+            boolean wasSlow = began.plus(QUICK_FAILURE).isBefore(traffic.now());
             imageOnly.fetch(
-                    job.app(), fallback, job.urgency(), _ -> {}, again -> ended.accept(again.flatMap(_ -> failure)));
+                    job.app(),
+                    fallback,
+                    job.urgency(),
+                    _ -> {},
+                    again -> ended.accept(wasSlow || again.isPresent() ? failure : again));
         }
     }
 

@@ -200,6 +200,7 @@ final class SlotApps {
                         ? Stream.of(new AwakeApp(
                                 app.getKey().app(),
                                 phase.run().definition(),
+                                app.getValue().app.versions.settled(),
                                 app.getValue().load(app.getKey(), timeouts.drain(), scheduler.now())))
                         : Stream.empty());
     }

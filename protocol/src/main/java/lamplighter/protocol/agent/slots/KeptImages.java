@@ -61,7 +61,7 @@ final class KeptImages {
             changed = false;
             apps.keepImages(byOwner.values().stream()
                     .flatMap(request -> request.slots.stream())
-                    .flatMap(slot -> slot.images().stream())
+                    .flatMap(HeirNote.Slot::toKeep)
                     .sorted(Comparator.comparingInt(AppImage::perMinute).reversed())
                     .limit(MOST_IMAGES)
                     .toList());

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * the bucket.
  *
  * <p>When a slot changes its heir, the one that has the images keeps them, and stays in the beat, until the new one has them too.
+ * That holds after a refusal as well, since in an outage of the registry no other box would get any of them.
  */
 final class StandingHeirs {
     /** An heir forgets an owner that has not renewed its note for a few times this long. */
@@ -106,7 +109,6 @@ final class StandingHeirs {
         awake.forEach((slot, wanted) -> {
             if (answer.refused().contains(slot)) {
                 refusedAt.computeIfAbsent(slot, _ -> new HashMap<>()).putIfAbsent(heir, context.now());
-                ready.remove(slot, heir);
             } else if (dealt.getOrDefault(slot, 0) == heir
                     && wanted.images().stream().map(AppImage::digest).allMatch(answer.digests()::contains)) {
                 ready.put(slot, heir);
@@ -133,11 +135,17 @@ final class StandingHeirs {
                         new HeirNote.Slot(
                                 slot,
                                 apps.stream().map(app -> app.load().cost()).reduce(Cost.NONE, Cost::plus),
-                                apps.stream()
-                                        .flatMap(app -> app.image().stream())
-                                        .limit(MOST_IMAGES)
-                                        .toList())));
+                                imagesOf(apps, AwakeApp::image),
+                                imagesOf(apps, AwakeApp::nextImage))));
         return slots;
+    }
+
+    private static List<AppImage> imagesOf(List<AwakeApp> apps, Function<AwakeApp, Optional<AppImage>> which) {
+        return apps.stream()
+                .map(which)
+                .flatMap(Optional::stream)
+                .limit(MOST_IMAGES)
+                .toList();
     }
 
     private void tellHeirs(Roster roster) {
@@ -155,7 +163,7 @@ final class StandingHeirs {
 
     private void tell(int heir, List<HeirNote.Slot> slots) {
         var images = new TreeSet<String>();
-        slots.forEach(slot -> slot.images().forEach(image -> images.add(slot.slot() + " " + image.digest())));
+        slots.forEach(slot -> slot.toKeep().forEach(image -> images.add(slot.slot() + " " + image.digest())));
         Told last = toldByHeir.get(heir);
         if (last == null
                 || !last.images().equals(images)

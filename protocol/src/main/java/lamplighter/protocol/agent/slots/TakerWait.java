@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One slot's wait for one taker, until that box's beat says that it has prepared the slot's awake apps (rule 19). The slot serves
- * meanwhile. Apps that wake after the wait has begun are not waited for, or a large slot might never leave.
+ * meanwhile. Apps that wake meanwhile are waited for only once the wait is long, as with a slow registry, or a large slot would
+ * hardly ever leave quickly.
  *
  * <p>The slot then waits for the taker to start the apps that this box has sent it before.
  */
@@ -154,6 +155,9 @@ final class TakerWait {
         if (!over) {
             Futures.then(context.scheduler(), ownership.takerBeats().next(taker), beat -> {
                 if (!over) {
+                    if (turn == null && hasLasted(NEWS_AFTER)) {
+                        noteApps();
+                    }
                     beat.ifPresent(this::heard);
                     report();
                     changed.run();

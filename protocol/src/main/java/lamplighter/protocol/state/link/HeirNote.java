@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.stream.Stream;
 import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.beat.Cost;
 
@@ -17,8 +18,15 @@ public sealed interface HeirNote {
     /** From an owner: all that this heir is to keep for it. */
     record Keep(List<Slot> slots) implements HeirNote {}
 
-    /** @param images of its awake apps */
-    record Slot(int slot, Cost cost, List<AppImage> images) {}
+    /**
+     * @param images of its awake apps
+     * @param nextImages of versions that were set for them. An heir that lacks one keeps the slot, since the app can fall back.
+     */
+    record Slot(int slot, Cost cost, List<AppImage> images, List<AppImage> nextImages) {
+        public Stream<AppImage> toKeep() {
+            return Stream.concat(images.stream(), nextImages.stream());
+        }
+    }
 
     /**
      * From an heir.

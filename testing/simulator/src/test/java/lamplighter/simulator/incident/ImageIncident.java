@@ -52,6 +52,10 @@ abstract class ImageIncident extends Incident {
                 .change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, app, Map.of("image", image)));
     }
 
+    Command set(String app, String image) {
+        return fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.SET, app, Map.of("image", image)));
+    }
+
     static List<RunTenure> runsOn(BoxMachine box) {
         return box.agent().apps().awake();
     }

@@ -1,6 +1,7 @@
 package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +9,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
+import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
@@ -19,6 +22,8 @@ import lamplighter.simulator.fleet.Observer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Planned moves to a box that has just joined, and has no image. A slow fetch takes longer than an edge holds a request. */
 class PreparedTakersTest extends ImageIncident {
@@ -39,6 +44,28 @@ class PreparedTakersTest extends ImageIncident {
         assertThat(drain.isOver()).isTrue();
         assertThat(log)
                 .anyMatch(line -> line.matches("serving slot \\d+ while waiting for box \\S+ to prepare app \\S+"));
+    }
+
+    @Test
+    void andForAnAppOfTheSlotThatWakesMeanwhile() {
+        BoxMachine owner = openAlone(1, 1);
+        String late = "late.test";
+        complete(fleet.operator().add(List.of(new Assignment(late, null)), false));
+        complete(fleet.operator()
+                .change(new DefinitionCommand(
+                        DefinitionCommand.Verb.DEPLOY, late, Map.of("image", "late:GOOD", "idle-timeout", "5s"))));
+        runUntil(() -> runsOn(owner).size() == 1);
+        BoxMachine taker = join(() -> fleet.registry().slow(seconds(SLOW), FOR_GOOD));
+
+        var _ = fleet.operator().drain(owner.name());
+        runFor(SLOW / 2);
+
+        while (runsOn(taker).size() < 2) {
+            long sentAt = fleet.world().now();
+            assertThat(await(send(late, false))).isInstanceOf(Answer.Served.class);
+            assertThat(secondsSince(sentAt)).isLessThan(2);
+            runFor(1);
+        }
     }
 
     /** A beat has no room to list them all. */
@@ -98,6 +125,21 @@ class PreparedTakersTest extends ImageIncident {
         complete(fleet.operator().drain(owner.name()));
 
         nobodyWaitedForAFetch();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/shutdown-waits-for-a-slow-taker.md",
+            withExceptions = MultipleFailuresError.class)
+    void soDoThoseOfABoxThatMustStopBeforeItsTakerIsReady() {
+        openWithImages(3, 6, 6, UNBALANCED);
+        BoxMachine owner = owner();
+        join(() -> fleet.registry().slow(seconds(300), FOR_GOOD));
+
+        owner.terminate(() -> {});
+        runFor(200);
+
+        assertSoftly(bug -> bug.assertThat(failures).isEmpty());
     }
 
     @Test
@@ -170,13 +212,44 @@ class PreparedTakersTest extends ImageIncident {
     void anAppWhoseNextImageIsMissingMovesWithTheOneThatServes() {
         BoxMachine owner = openAlone(1, 1);
         join(() -> {});
-        complete(fleet.operator()
-                .change(new DefinitionCommand(DefinitionCommand.Verb.SET, SHOP, Map.of("image", "next:MISSING"))));
+        complete(set(SHOP, "next:MISSING"));
 
         complete(fleet.operator().drain(owner.name()));
 
         runFor(10);
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void butNotWhileTheRegistryHangsOnIt() {
+        BoxMachine owner = openAlone(1, 1);
+        join(() -> {});
+        runFor(15);
+        fleet.registry().slow(seconds(SLOW), seconds(200));
+        fleet.registry().goAway(seconds(200));
+        complete(set(SHOP, "next:GOOD"));
+
+        var _ = fleet.operator().drain(owner.name());
+        runFor(400);
+
+        assertThat(runsOn(owner)).isEmpty();
+        nobodyWaitedForAFetch();
+    }
+
+    /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/set-image-is-fetched-after-the-stop.md",
+            withExceptions = MultipleFailuresError.class)
+    void aRestartWaitsForAnImageThatWasSet() {
+        openAlone(1, 1);
+        fleet.registry().slow(seconds(SLOW), FOR_GOOD);
+        complete(set(SHOP, "next:GOOD"));
+
+        var _ = fleet.operator().restartApp(SHOP);
+        runFor(2 * SLOW);
+
+        assertSoftly(bug -> bug.assertThat(longestWait).isLessThan(2));
     }
 
     @Test

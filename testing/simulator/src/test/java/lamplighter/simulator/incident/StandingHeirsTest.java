@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,46 @@ class StandingHeirsTest extends ImageIncident {
         runFor(15);
 
         assertThat(failOver(List.of(owner()))).hasSize(7);
+    }
+
+    /** A registry that hangs gives no failure to fall back on. */
+    @Test
+    void andAVersionThatWasSet() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT.withRebalance(false));
+        complete(set(SHOP, "next:GOOD"));
+        runFor(15);
+        fleet.registry().slow(seconds(60), FOR_GOOD);
+
+        failOver(List.of(owner()));
+
+        assertThat(runsOn(owner())).anyMatch(run -> run.definition().image().equals(Optional.of("next:GOOD")));
+    }
+
+    @Test
+    void oneThatCannotBeFetchedCostsAnAppNoHeir() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT.withRebalance(false));
+        fleet.registry().goAway(FOR_GOOD);
+        complete(set(SHOP, "next:GOOD"));
+        runFor(120);
+        BoxMachine victim = owner();
+
+        victim.powerOff();
+        runFor(15);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void norDoesTheImageOfANeighbourInItsSlot() {
+        openWithImages(9, 2, 1, Settings.DEFAULT.withRebalance(false));
+        complete(deploy(SimulatedFleet.hostname(1), "new:GOOD"));
+        fleet.registry().goAway(FOR_GOOD);
+        runFor(60);
+
+        owner().powerOff();
+        runFor(15);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
     @Test
