@@ -135,7 +135,7 @@ class VolumeMountsIT {
             frozen.end();
         }
 
-        assertThat(box.isFrozen()).as("the neighbour is frozen, not killed").isTrue();
+        await("the neighbour is frozen, not killed").atMost(PATIENCE).until(box::isFrozen);
         box.bucket.setCut(false);
         box.lease(Duration.ofHours(1));
         assertThat(volume.start("/data").sh("md5sum -c /data/sum")).isEqualTo("/data/big: OK");

@@ -26,6 +26,7 @@ import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.DefinitionCommand.Verb;
+import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.Release;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.store.Uplink;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DefinitionsHold extends Checker {
     private record Stored(Definition definition, long until) {}
+
+    private record OnBox(AppId app, Machine box) {}
 
     /** What one app has been. */
     private static final class Lineage {
@@ -64,6 +67,9 @@ final class DefinitionsHold extends Checker {
     private final Map<String, List<DefinitionCommand>> asked = new LinkedHashMap<>();
     private final Map<AppId, Lineage> lineages = new HashMap<>();
     private final Map<AppId, List<Definition>> neverReady = new HashMap<>();
+
+    /** That says nothing against a version, so it excuses a fallback on no other box. */
+    private final Map<OnBox, List<Definition>> unfetched = new HashMap<>();
 
     /** For each app, what concerns a run of every version that has had one, and could have served. */
     private final Map<AppId, Set<Map<String, String>>> tried = new HashMap<>();
@@ -97,8 +103,10 @@ final class DefinitionsHold extends Checker {
     }
 
     @Override
-    public void couldNotFetch(AppRef app, Definition version) {
-        neverReady.computeIfAbsent(app.id(), _ -> new ArrayList<>()).add(version);
+    public void couldNotFetch(Agent agent, AppRef app, Definition version) {
+        unfetched
+                .computeIfAbsent(new OnBox(app.id(), agent.machine()), _ -> new ArrayList<>())
+                .add(version);
     }
 
     @Override
@@ -207,7 +215,7 @@ final class DefinitionsHold extends Checker {
                 || harm.tookBack(lineage.slot)
                 || (harm.toCatalog() && slot != lineage.slot)) {
             return;
-        } else if (definition.version() < lineage.confirmed.version() && !isFallback(lineage, run)) {
+        } else if (definition.version() < lineage.confirmed.version() && !isFallback(lineage, agent, run)) {
             throw broken("%s started %s with %s, but %s was confirmed"
                     .formatted(agent.machine(), run.app(), definition, lineage.confirmed));
         }
@@ -234,8 +242,9 @@ final class DefinitionsHold extends Checker {
         return stored.version() == lineage.current.version() ? stored.digest() : null;
     }
 
-    private boolean isFallback(Lineage lineage, RunTenure run) {
-        List<Definition> failed = neverReady.getOrDefault(run.app().id(), List.of());
+    private boolean isFallback(Lineage lineage, Agent agent, RunTenure run) {
+        var failed = new ArrayList<>(neverReady.getOrDefault(run.app().id(), List.of()));
+        failed.addAll(unfetched.getOrDefault(new OnBox(run.app().id(), agent.machine()), List.of()));
         return run.definition().version() >= lineage.lastServed
                 && lineage.from(lineage.confirmed).stream()
                         .anyMatch(wanted -> Release.of(wanted) == Release.MISSING

@@ -334,7 +334,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         Registry registry = machine.fleet.registry();
         traffic.after(registry.timeFor(machine.fleet.costOf(app.name())), () -> {
             if (registry.isAway()) {
-                machine.fleet.observer().couldNotFetch(app, definition);
+                machine.fleet.observer().couldNotFetch(agent, app, definition);
                 failure.accept(Optional.of("the registry does not answer"));
                 return;
             }

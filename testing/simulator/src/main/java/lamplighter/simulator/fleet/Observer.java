@@ -65,7 +65,7 @@ public interface Observer {
     default void harmedEarly(Agent agent, Notice notice) {}
 
     /** A box has failed to fetch that version's image, since the registry is away. */
-    default void couldNotFetch(AppRef app, Definition version) {}
+    default void couldNotFetch(Agent agent, AppRef app, Definition version) {}
 
     default void jobSucceeded(RunTenure run) {}
 

@@ -45,9 +45,9 @@ final class Observers implements Observer {
     }
 
     @Override
-    public void couldNotFetch(AppRef app, Definition version) {
+    public void couldNotFetch(Agent agent, AppRef app, Definition version) {
         for (Observer observer : all) {
-            observer.couldNotFetch(app, version);
+            observer.couldNotFetch(agent, app, version);
         }
     }
 
