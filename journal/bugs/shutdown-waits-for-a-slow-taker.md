@@ -6,7 +6,10 @@
 
 **Cause.** A planned move picks its taker by load. Wardens turn to the standing heir only when the taker's beat says that it has failed (`Spills.findAnotherTaker`), and a slow fetch never fails.
 
-**Rejected.** To have a taker call any long fetch a failure. An app with no standing heir would begin again on another box, and lose what had been fetched.
+**Rejected.**
+
+- To send a shutdown's apps to their standing heirs at once. They now fill boxes that have come back empty, so that a rolling restart moves each app once.
+- To have a taker call any long fetch a failure. An app with no standing heir would begin again on another box, and lose what had been fetched.
 
 **Left to try.** At half its lead, the owner could name in its beat the slots that still wait and have a standing heir that is ready. Wardens would send them there.
 
