@@ -179,7 +179,10 @@ class VolumeCareIT {
 
         assertThat(notes("shop")).containsExactly("note-kept");
         cluster.awaitSettled(1);
-        cluster.ok("volumes", "restore", "shop", snapshots("shop").getLast());
+        List<String> unscheduled = snapshots("shop").stream()
+                .filter(id -> !id.matches("(hourly|daily)-.*"))
+                .toList();
+        cluster.ok("volumes", "restore", "shop", unscheduled.getLast());
         assertThat(notes("shop")).containsExactlyInAnyOrder("note-kept", "note-later");
     }
 
