@@ -62,22 +62,23 @@ public final class SettingsEdit {
 
     /** A mistyped one would be stored with every new volume. */
     private CompletableFuture<?> checkVolumeBucket(Operator operator, Roster roster) {
-        if (volumeBucket == null) {
+        String bucket = volumeBucket;
+        if (bucket == null) {
             return Futures.done();
         } else if (roster.settings().rehearsal()) {
             throw refusal("a rehearsal keeps its volumes in its own bucket");
         }
         FormatCheck.requireNewest(roster, "volume-bucket");
-        return Session.once(operator.context(), session -> VolumeBucketClaim.make(session, volumeBucket))
+        return Session.once(operator.context(), session -> VolumeBucketClaim.make(session, bucket))
                 .exceptionally(failure -> {
                     throw refusal("%s must exist, at the same endpoint and for the same credentials: %s"
-                            .formatted(volumeBucket, Futures.cause(failure).getMessage()));
+                            .formatted(bucket, Futures.cause(failure).getMessage()));
                 })
                 .thenAccept(isOurs -> {
                     if (!isOurs) {
                         throw refusal(
                                 "%1$s holds the volumes of another cluster. Give this one a prefix of its own, as in %1$s/NAME"
-                                        .formatted(volumeBucket));
+                                        .formatted(bucket));
                     }
                 });
     }
