@@ -94,6 +94,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [A volume's head and its objects](volume-protocol.md)
 - [A volume's file system](volume-file-system.md)
 - [Looking after volumes: snapshots, imports, backups and deletion](looking-after-volumes.md)
+- [A hosting operator's work with volumes, and what it found](hosting-with-volumes.md)
 - [Volumes in the runner: the keeper's process, mounts and limits](volumes-in-the-runner.md)
 - [Holding packets, and writes that show too early](volume-gates.md)
 - [Volumes in the agent: folders, gates, failover and the budget](volumes-in-the-agent.md)

@@ -66,6 +66,8 @@ the limit. Neither a real link nor 10 GiB was measured. The heap was capped at 5
 
 ## What remains
 
+An independent test found [more faults](hosting-with-volumes.md), in sweeps, moves and `volume-bucket`.
+
 - A killed import's objects stay until the next import, 1,024 more openings, or the app's deletion.
 - While a deletion's note lasts, a restore of the whole fleet gives that app a new volume, even if the app has been restored meanwhile. The one that it had is kept, but no snapshot leads to it.
 - `volumes restore` needs the head and its list of objects. If either is lost, only a backup or an import helps.
