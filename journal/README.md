@@ -50,6 +50,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [The work that CI refused, and what ships of it](refused-features.md)
 - [Tests and scripts that were replaced for 0.6.1](replaced-tests-0.6.1.md)
 - [Checks reviewed for 0.6.1](checks-reviewed-0.6.1.md)
+- [Checks reviewed for 0.7.0, and an independent test of its moves](checks-reviewed-0.7.0.md)
 - [The manual against the promises of 0.6.0](manual-checked-0.6.1.md)
 - [Undoing 0.6.1's damage to a mass failover](lost-site.md)
 - [An outside record of 0.7.0, and an independent test of its failover](outside-record-0.7.0.md)

@@ -1,0 +1,55 @@
+# Checks reviewed for 0.7.0
+
+A reader who wrote none of them judged the changes to tests, checkers, models and scenarios from 68d81c07 to 6b64de27. The move to "one copy can act",
+`SavesKept`, `FoldersTest` and `FaultsTest` were left to others. Verdicts come from reading, unless a run is named. What this reader changed is in turn for another to check.
+
+## Changed checks
+
+| check | verdict | why |
+|---|---|---|
+| `DefinitionsHold` | **Too loose; narrowed** | A fallback after a failed fetch is documented. But any box's failure, even a standing heir's, excused it on every box. It now counts only on the box that failed. It still has no end in time. |
+| `FetchesTest` | **Lost a test; restored** | Nothing showed any more that a download may trickle for longer than its patience. `TransferTest` does. |
+| `StartsKillNothing` | Looser; kept | An unmeasured early run excuses a kill, as any unmeasured start does (K71). The simulator kills the largest run, so it cannot check that an early one goes first. Seeds 1 to 400 also pass without this allowance. |
+| `BlameHasCause` | Agreed | The manual promises a retrial after 15 minutes, and the binding must record it. `HarmfulAppTest` holds the longer pauses. |
+| `BucketHistory` | Stricter | Damage to a volume excuses nothing else. |
+| `FilesKept`, `UnmeasuredAppTest` | New | The second gives its box a usual limit, as a container box has. The rest of K71 is still expected to fail. |
+| A reply that fails as unsaved is no cut | Agreed | The app has finished, and an unsaved reply must not leave. |
+| An app whose volume has ended may move | Agreed | Its run has failed, as in a crash. |
+| `FalseMissTest` | Unchanged | |
+| `GatesTest` | Stricter | Packets wait for every write now, so the counter of syncs is gone. |
+| `FailingAppsTest` | As strict | Its deleted case is `PreparedTakersTest.anAppThatFailsOnItsBoxWaitsForNoTaker`. |
+| `LeftoversIT` | As strict | The drain's limit begins after its mark is stored, so one second cannot cut that off. |
+| `DefinitionsIT` | As strict | It takes either of two true messages, and asks for two more facts. |
+| `test_client.py` | Agreed | It tries again when the cut caught the earlier reply. A beat must still land while replies are held. |
+| `ArchitectureTest` | Agreed | Five modules may use `volume` or `keeper`. No cycle is allowed, and `protocol` still uses nothing. |
+| `WholeApiTest` | Looser, and documented | `volumes export` and `import` have no call, like `backup`. So a panel cannot offer them through the API. |
+| `ContainerIsolationIT` | Agreed | Docker's capabilities and `sudo` are documented. It now tries eight ways past a gate. |
+| Planted bugs | Agreed | One went with the code that it broke. One that no seed reached is held by `VolumeTest`. |
+| `transfer.pml`, `models/check` | As strict | Every earlier case still runs. |
+| Scenarios | Not comparable | The store is slower and the images are real, but boxes have 3.5 GiB in place of 3. The two roomy sites and the small run of deaths are gone. |
+
+## Races in the new process tests
+
+- `VolumeMountsIT` asked whether the guard had frozen just after a run's end. The guard says so only once the killed run has gone, so the test now waits.
+- `VolumeCareIT` took the last snapshot for the one that undoes a restore. If the hour turns in between, an hourly one is last. It now passes over those.
+
+Both, `EarlyRunIT` and `PreparedHeirsIT` then passed once on two cores of a busy machine. The other new ones were only read.
+
+## Planned moves and failovers, on real containers
+
+Each image had its own name in a file, which every request read. No request got another app's. The machine's load was 30 to 190, on 32 cores.
+
+| trial | result |
+|---|---|
+| Twelve deploys on a disk of 170 MiB, which evicted all the while | No failure in 194 requests |
+| A drain with three deploys, at 256 KiB a second, cut every 512 KiB | None in 536 |
+| SIGTERM with an empty taker, and the registry down or hung | None in 507 and 1,110. The apps went to their standing heir. |
+| Balancing and `apps move` under rationing | Called off; none in 2,657 |
+| SIGTERM with no box that has the image, and a lead of 20 s | It said what it waited for, and exited after 22 s. |
+| One box of 0.6.1 and one of 0.7.0 | Drains both ways failed none of 406. Failovers both ways worked with the registry down. |
+| A failover after `apps set`, with the registry hung | **Dark for 61 s.** Heirs now keep the image that was set, and it took 7 s. |
+| A drain after `apps set`, with the registry hung | **It waited a minute, moved, and was dark for another.** A slow failure no longer counts as prepared. |
+| An app of a shared slot wakes during a slow drain | **Its visitors waited 30 s.** A wait of over 5 s now takes in such apps, and none waited over 0.6 s. |
+| One image of a shared slot cannot be fetched, and the box dies (simulated) | **The whole slot had lost its heir, and stayed dark.** An heir that was ready now stays until another is. |
+| `apps restart` after `apps set`, with a slow registry | [Open](bugs/set-image-is-fetched-after-the-stop.md) |
+| SIGTERM with a taker that is slower than the lead (simulated) | [Open](bugs/shutdown-waits-for-a-slow-taker.md) |
