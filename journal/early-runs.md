@@ -15,7 +15,7 @@ a database while the first still ran.
 | Packets and lookups | The container has no next hop, so its kernel queues them. Behind that, the router drops all from its link. | They stay queued, and go with the link. |
 | State calls | The agent has no tenure for its token, and leaves the call unanswered. | Nobody answers. |
 | Output | The guard does not read on, so the pipe fills. | It is never logged. |
-| Files | Its volume is loaded and not opened, so no save can succeed. | The same |
+| Files | The keeper [holds its volume](early-runs-tested.md), and saves nothing. | The same |
 | Visitors | It belongs to no `App`. | The same |
 
 **Packets.** Dropping them was there already. But an app would then wait for its next try, which for a lookup may take 5 s. These were weighed by reasoning, and only the last was built:

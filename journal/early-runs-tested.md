@@ -1,0 +1,57 @@
+# An independent test of early runs
+
+The task was to make an [early run](early-runs.md) act. It succeeded twice, both times through the volume, and both are fixed.
+
+## What got through
+
+**The files of a run that was never adopted.** An heir opens a volume as soon as its claim lands, and a lost run took only an *unopened* volume with it. On real boxes, an app
+gave up on its database while the opening was slow, and took itself for a new installation. It was killed, but its emptied file was saved over a note that a visitor had been told was kept.
+The model and `EarlyRunsHold` both excused a run that was lost after the claim, so neither saw it.
+
+| option | verdict |
+|---|---|
+| The agent drops the volume whenever the run is lost | Not enough. The guard's unmount starts a save before the agent hears of the loss. |
+| The keeper takes a mount before the opening for an early run's | Wrong. A slow sandbox can mount after the opening. |
+| The agent has the keeper hold the volume from the launch to the adoption | Chosen, with the first. The opening still follows the claim at once, and the first save waits for the guard's word. |
+
+**A snapshot with the new version's writes.** After `apps set`, the next start is of a new version, and a `deploy` snapshot is to precede it. That version started early,
+so on real boxes the snapshot had what it wrote as it started. Restoring it would not have undone a migration. Such a version now starts after the claim.
+
+Four new tests in `EarlyRunsTest` failed before the fix. The model and the simulator's checker have lost their excuse.
+
+## What held
+
+Two or three container boxes had a lease of 12 s, on a machine with a load of 10 to 120. Up to twelve apps named their run in all that they sent: datagrams, TCP, lookups, commits, output and files.
+Some flooded their output, gave up after 1 to 13 s, or tried as root to set a next hop or bypass their route. A front to the store noted when each claim was acknowledged, and could delay that.
+The checker caught a planted datagram, and both bugs above.
+
+With the fix, 29 rounds had 387 early starts, of which 137 were adopted. None had an effect before its claim's acknowledgement, or beside another run. No acknowledged note was missing, and no app was blamed.
+
+| rounds | seen |
+|---|---|
+| Five false alarms, in three of which the standby's agent or guard was killed or told to stop | All 1,276 requests were answered with 200, by the same runs. |
+| Deaths, with claims acknowledged up to 9 s late, an owner that wrote on without beating, or one that came back and then died | A run whose volume had changed was started afresh. |
+| The standby's agent, guard or keeper killed or stopped, an upgrade in place, a lapse, flushed rules | Nothing got through. |
+| A deploy, a new secret or a deletion in the window | No stale version was served. |
+| Three with witnesses and `ride-out` | No app started early. |
+
+With three boxes, four faults missed the early runs, and were repeated with two boxes. Witnesses without `ride-out` were not tried.
+The checker's own mistakes caused three sets of false reports: it watched the wrong keys, overlooked that a box learns of its claim by reading it back, and misjudged `apps set`.
+
+A container that was root found nothing of its box's or its neighbour's in 17 probes, four of which were controls. They tried servers, files, `chroot`, `/proc`, devices, raw sockets and the shared image.
+A 32-bit program could open TCP, but no socket of a forbidden kind, and none through `socketcall`.
+
+## Not fixed
+
+**Two wardens can take turns at naming and removing a standby,** about once a second, and each turn kills the early runs. That costs their head start and some CPU. It was seen when a box's beats stalled while it could still
+write the roster, and when a box restarted before its old incarnation was sealed. In the second case, that box's own warden made the removals. The cause was not traced.
+
+## The checkers that changed
+
+| checker | as strict about effects? |
+|---|---|
+| The audit's `one_copy_runs` | Yes, for packets and state calls. It sees neither output nor files. |
+| `Copies` | For packets only. A container whose probe never gets out is not counted, though `ContainerFaultsIT` and `CutOffGuardIT` wait for the heir's to count. |
+| `EarlyRunsHold` | It was not, as above. It takes the kernel's seal for granted, which only tests on real containers check. |
+| `StartsKillNothing` | Weaker. An early run that declares no memory and is new to the box excuses any kill there, even in a false alarm. Without that excuse it passed 600 fresh seeds, so it may be needless. |
+| `ContainerIsolationIT`'s test of privileges | It pins the exact capabilities, and tries eight things that they must not allow. It no longer asks for `NoNewPrivs`, which `sudo` rules out. |
