@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Timings;
@@ -121,7 +122,10 @@ public final class RevisionClock {
                 .anyMatch(known -> known.storeTime().since(then).isNegative() && known.isSteadyUntil(now, storeNow));
     }
 
-    /** Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. */
+    /**
+     * Dates this moment twice: closely, for a node that started lately, and from afar, for one that polls seldom. A young agent goes back
+     * as far as it can, since it may be the only one to have seen the newest revision before an outage.
+     */
     public List<Offset> offsets(LocalTick now) {
         var offsets = new ArrayList<Offset>();
         revisions.stream()
@@ -132,6 +136,7 @@ public final class RevisionClock {
                 .skip(2)
                 .filter(known -> known.current().plus(SEEN_BY_ALL).isBefore(now))
                 .findFirst()
+                .or(() -> Optional.ofNullable(revisions.size() > 2 ? revisions.peekLast() : null))
                 .ifPresent(old -> offsets.add(old.to(now)));
         return offsets;
     }

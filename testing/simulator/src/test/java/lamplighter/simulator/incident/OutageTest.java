@@ -42,6 +42,25 @@ class OutageTest extends Incident {
         assertThat(runUntil(() -> dead.stream().noneMatch(this::isMember))).isLessThan(10);
     }
 
+    @Test
+    void aYoungBoxIsDatedThoughItAloneSawTheLastRevision() {
+        open(3, 0, 1, lease(20));
+        runFor(60);
+        List<BoxMachine> old = List.copyOf(fleet.boxes());
+        BoxMachine young = fleet.addBox(old.getFirst().pool(), 1);
+        runFor(15);
+        IncarnationHistory life = lifeOf(young);
+
+        old.forEach(box -> box.uplink().delayReplies("get roster", FOR_GOOD, seconds(6)));
+        runFor(6);
+        old.forEach(box -> box.uplink().cut(seconds(60)));
+        runUntilItHasBeaten(young);
+        young.powerOff();
+        runFor(60);
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(10);
+    }
+
     /** One read of the roster is enough to date the last beats. Without one, only a whole watch can. */
     @ParameterizedTest
     @CsvSource({"0, 1, 8, 10", "5, 3, 8, 10", "5, 0.3, 0, 27"})
