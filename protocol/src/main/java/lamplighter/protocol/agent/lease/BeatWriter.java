@@ -223,8 +223,12 @@ public final class BeatWriter {
         }
         roundBegan = roundBegan == null ? context.now() : roundBegan;
         reading = false;
-        Backoff backoff = new BeatBackoff(context, period(context.now()), body.retryGap(), this::renewalDue);
-        step = HedgedRetry.<PutResult>write(context, backoff, this::send, _ -> {});
+        step = HedgedRetry.<PutResult>write(context, backoff(), this::send, _ -> {});
+    }
+
+    /** Also for the read after a refusal, since no beat is sent until that is answered. */
+    private Backoff backoff() {
+        return new BeatBackoff(context, period(context.now()), body.retryGap(), this::renewalDue);
     }
 
     private void send(Consumer<PutResult> attempt) {
@@ -263,7 +267,7 @@ public final class BeatWriter {
         }
         reading = true;
         step.cancel();
-        step = RetriedReads.object(context, Beat.key(box), found -> {
+        step = RetriedReads.object(context, Beat.key(box), backoff(), found -> {
             if (Objects.equals(found == null ? null : found.tag(), tag)) {
                 step = context.after(LEAST_GAP, this::beat);
             } else if (found == null) {

@@ -20,11 +20,13 @@ public final class RetriedReads {
     private RetriedReads() {}
 
     public static Scheduler.Timer get(Context context, String key, @Nullable ETag known, Consumer<GetResult> reply) {
+        return get(context, key, known, Backoff.usual(context), reply);
+    }
+
+    private static Scheduler.Timer get(
+            Context context, String key, @Nullable ETag known, Backoff backoff, Consumer<GetResult> reply) {
         return HedgedRetry.read(
-                context,
-                Backoff.usual(context),
-                attempt -> CheckedGet.send(context.bucket(), key, known, attempt),
-                reply);
+                context, backoff, attempt -> CheckedGet.send(context.bucket(), key, known, attempt), reply);
     }
 
     /** As {@link #get}, for a read of the roster, which has a deadline: see {@link Backoff#insisting}. */
@@ -50,7 +52,17 @@ public final class RetriedReads {
 
     /** The object, or null if there is none. */
     public static Scheduler.Timer object(Context context, String key, Consumer<GetResult.@Nullable Found> reply) {
-        return get(context, key, null, result -> reply.accept(result instanceof GetResult.Found found ? found : null));
+        return object(context, key, Backoff.usual(context), reply);
+    }
+
+    public static Scheduler.Timer object(
+            Context context, String key, Backoff backoff, Consumer<GetResult.@Nullable Found> reply) {
+        return get(
+                context,
+                key,
+                null,
+                backoff,
+                result -> reply.accept(result instanceof GetResult.Found found ? found : null));
     }
 
     /** Hands over each page as it arrives. The last has no continuation. */

@@ -34,4 +34,24 @@ class FalseMissTest extends Incident {
         assertThat(List.of(Event.DAMAGE_FOUND, Event.SLOT_DAMAGED, Event.BUCKET_UNUSABLE, Event.DIED))
                 .allMatch(event -> count(event) == 0);
     }
+
+    @Test
+    void aBoxRidesOutASpellOfThemThatEndsJustBeforeItsLease() {
+        open(1, 0);
+        BoxMachine box = owner();
+        for (int spell = 0; spell < 20; spell++) {
+            runFor(120);
+            runUntilItHasBeaten(box);
+            runFor(0.2);
+            fleet.store()
+                    .suffer(
+                            RequestFault.FALSE_404,
+                            1,
+                            box.agent().apps().servingLeft().minus(seconds(0.8)));
+        }
+        runFor(30);
+
+        assertThat(count(RequestFault.FALSE_404)).isGreaterThan(100);
+        assertThat(count(Event.LAPSED)).isZero();
+    }
 }
