@@ -256,6 +256,7 @@ final class UnaskedWakes {
         found.forEach((id, state) -> {
             Sleeper sleeper = sleepers.computeIfAbsent(id, _ -> new Sleeper(new AppRef(id, state.app())));
             Definition definition = state.versions().current();
+            JobResult job = holding.jobs().latest(id, state);
             if (!definition.schedule().equals(sleeper.definition.schedule())) {
                 boolean isNew = sleeper.definition.version() > 0
                         || binding.orders().stream()
@@ -265,10 +266,13 @@ final class UnaskedWakes {
                 sleeper.schedule = definition.schedule().map(Schedule::parse).orElse(null);
                 sleeper.plan(ownership.follower().storeClock(), isNew ? Duration.ZERO : CATCH_UP);
                 FailedStarts failed = binding.failedStarts().get(id);
-                // Its last box may have tried for longer than a time is made up for.
+                // Its last box may have tried for longer than a time is made up for. A result from the future shows a
+                // step back of the
+                // store's clock, and the latest time by that clock is then an old one.
                 if (!isNew
                         && sleeper.schedule != null
                         && failed != null
+                        && (job == null || !job.due().since(sleeper.plannedAt).isPositive())
                         && sleeper.plannedAt.since(failed.at()).compareTo(CATCH_UP) < 0) {
                     sleeper.due = sleeper.plannedAt;
                 }
@@ -277,7 +281,6 @@ final class UnaskedWakes {
             sleeper.isOn &= definition.version() == sleeper.definition.version() && !state.lost();
 
             sleeper.definition = definition;
-            JobResult job = holding.jobs().latest(id, state);
             sleeper.hasOpenJob = sleeper.schedule != null && job != null && !job.isSettled();
             if (state.lost()) {
                 sleepers.remove(id); // It is found again when it is given a state.

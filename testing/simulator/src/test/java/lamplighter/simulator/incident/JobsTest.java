@@ -2,17 +2,23 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.JobResult.Status;
 import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.BoxSize;
 import lamplighter.simulator.fleet.JobSpec;
 import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.Release;
+import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,8 +112,33 @@ class JobsTest extends Incident {
         assertThat(runs.getLast()).isNotSameAs(runs.getFirst());
     }
 
+    @Test
+    void anHeirOfAJobThatWasSentAwayMakesUpForNoTimeBeforeItsResult() {
+        build(3, 1, 1, Settings.DEFAULT, Set.of());
+        var cost = new AppCost(0, Duration.ZERO, Duration.ZERO, Duration.ZERO, seconds(0.1));
+        fleet.setWorkload(new Workload(_ -> cost, _ -> BoxSize.BOUNDLESS, FOR_GOOD));
+        fleet.open();
+        runFor(20);
+        fleet.registry().goAway(seconds(100));
+        create(new JobSpec(Release.FAILING_JOB, 1, 3600, 1));
+        runFor(5);
+        assertThat(history.binding(history.catalog().app("job").slot()).failedStarts())
+                .isNotEmpty();
+
+        fleet.store().table().stepClock(seconds(-600));
+        runs.getFirst().powerOff();
+        runFor(60);
+
+        assertEnded(Status.FAILED, 1);
+    }
+
     private void begin(JobSpec job) {
         open(3, 1);
+        create(job);
+    }
+
+    /** Returns once its first run has begun. */
+    private void create(JobSpec job) {
         fleet.watch(new Observer() {
             @Override
             public void woke(Agent agent, RunTenure app, byte[] state) {
