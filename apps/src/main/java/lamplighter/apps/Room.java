@@ -3,6 +3,7 @@ package lamplighter.apps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.Definition;
@@ -269,7 +271,24 @@ final class Room {
         if (lacking > 0 && awake.size() > 1) {
             displacement.free(awake, lacking, lacking - slack() / 2);
         }
+        interruptStartsThatCannotFit();
         lookLater();
+    }
+
+    /**
+     * What is coming may take as long as an app's stop, and a start does not wait for it. One that has nowhere left to grow queues
+     * again, since it has served nobody yet.
+     */
+    private void interruptStartsThatCannotFit() {
+        long free = machine.freeMemoryBytes();
+        if (free >= slack() || awake.stream().noneMatch(App::isEnding)) {
+            return;
+        }
+        while (owed() > free) {
+            App largest = owedTo().max(Comparator.comparingLong(this::untaken)).orElseThrow();
+            largest.wants.setMadeWay(true);
+            ((Phase.Awake) largest.phase()).run().kill("the box is short of room");
+        }
     }
 
     /** A start that has far outgrown its reservation is taken to grow by half again. */
@@ -289,10 +308,11 @@ final class Room {
 
     /** What starts of a known size have yet to take. A guess only keeps other starts out. */
     private long owed() {
-        return reservations.keySet().stream()
-                .filter(app -> app.isStarting() && !app.isEnding() && app.demand.neededBytes() > 0)
-                .mapToLong(this::untaken)
-                .sum();
+        return owedTo().mapToLong(this::untaken).sum();
+    }
+
+    private Stream<App> owedTo() {
+        return awake.stream().filter(app -> app.isStarting() && app.demand.neededBytes() > 0);
     }
 
     private long untaken(App app) {
