@@ -84,7 +84,10 @@ final class DeathKnownIn45 extends Checker {
                 ? Timings.LONGEST_LEASE
                 : silent.life.lastBeat().lease();
         long afterAWatch = Math.max(AFTER_RETURN, lease.toNanos() + BEYOND_A_WATCH);
-        if (now() - Math.max(history.soundSince(), fleet.store().table().hiddenUntil(Beat.key(silent.member.box())))
+        if (now()
+                        - Math.max(
+                                history.soundSince(),
+                                fleet.store().whereabouts().hiddenUntil(Beat.key(silent.member.box())))
                 < afterAWatch) {
             return false;
         }

@@ -81,7 +81,7 @@ final class ReboundIn60 extends Checker {
     }
 
     private boolean wasReadable(String key, long since) {
-        return fleet.store().table().hiddenUntil(key) <= since;
+        return fleet.store().whereabouts().hiddenUntil(key) <= since;
     }
 
     private void demandRebinding(int slot, long overdue) {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,13 +49,14 @@ public final class Whereabouts {
     /** During a move, when each key last took an ordinary write in the source. */
     private final Map<String, Long> writtenInSource = new HashMap<>();
 
-    /** Only these may be marked as outdated in the source, since that excuses their absence from the target. */
-    private final Set<String> reachedTarget = new HashSet<>();
+    /** With when each first did. Only these may be marked as outdated in the source, since that excuses their absence from the target. */
+    private final Map<String, Long> reachedTarget = new HashMap<>();
 
     private Predicate<String> mayRun = _ -> true;
     private String bucket = VirtualStore.FIRST_BUCKET;
     private String settledBucket = bucket;
     private boolean hasMoved;
+    private @Nullable ObjectTable lastSource;
     private @Nullable ObjectTable abandoned;
 
     Whereabouts(World world) {
@@ -79,6 +79,16 @@ public final class Whereabouts {
 
     public ObjectTable table(String name) {
         return requireNonNull(tables.get(name), name);
+    }
+
+    /** Until when reads of the key give, or gave, a false 404 where it lies. That is a move's source, until the key has reached the target. */
+    public long hiddenUntil(String key) {
+        long inTarget = table(bucket).hiddenUntil(key);
+        return lastSource == null
+                ? inTarget
+                : Math.max(
+                        inTarget,
+                        Math.min(lastSource.hiddenUntil(key), reachedTarget.getOrDefault(key, Long.MAX_VALUE)));
     }
 
     public ObjectTable add(String name, Set<StoreQuirk> quirks) {
@@ -174,12 +184,12 @@ public final class Whereabouts {
         StoredObject known = latest.get(key);
         StoredObject next = thawed(after);
         if (table.equals(table(bucket))) {
-            reachedTarget.add(key);
+            reachedTarget.putIfAbsent(key, world.now());
         } else {
             if (before != null && after != null && Frozen.isOne(before.body())) {
                 if (isOutdated(after)
                         && isSame(thawed(before), next)
-                        && (!table.equals(table(settledBucket)) || reachedTarget.contains(key))) {
+                        && (!table.equals(table(settledBucket)) || reachedTarget.containsKey(key))) {
                     return;
                 }
                 throw new IllegalStateException("%s wrote over the frozen %s".formatted(writer, key));
@@ -216,6 +226,7 @@ public final class Whereabouts {
         writtenInSource.clear();
         reachedTarget.clear();
         hasMoved = true;
+        lastSource = source;
         bucket = move.to().bucket();
         table(bucket).receive(move.root(), source);
         world.counters().add(Seen.MOVE_BEGUN);

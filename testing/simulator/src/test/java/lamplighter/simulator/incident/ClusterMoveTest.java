@@ -300,6 +300,23 @@ class ClusterMoveTest extends Incident {
     }
 
     @Test
+    void aDeathInAMoveIsKnownOnTimeOnceTheSourceShowsTheBeatAgain() {
+        start(6, 12, 6, Settings.DEFAULT);
+        cluster().add(SECOND, Set.of());
+        BoxMachine dead = bystanders().getFirst();
+        IncarnationHistory life = lifeOf(dead);
+        fleet.store().hide("beats/" + dead.name(), seconds(70));
+        dead.powerOff();
+        Command mover = move(SECOND);
+        runFor(70);
+        assertThat(cluster().isMoving()).isTrue();
+
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
+        complete(mover);
+        everythingIsServed();
+    }
+
+    @Test
     void aDeathAsAMoveBeginsIsKnownOnTimeAfterAnOutage() {
         start(6, 12, 6, Settings.DEFAULT);
         cluster().add(SECOND, Set.of()).stepClock(seconds(600));
