@@ -45,7 +45,13 @@ final class NextVersion {
     }
 
     private NextRun given() {
-        return told.definition().version() > stored.definition().version() ? told : stored;
+        return wanted(told) > wanted(stored) ? told : stored;
+    }
+
+    /** Once that version has failed, an older one is next, but under the newer one's constraint. */
+    private static long wanted(NextRun next) {
+        Definition fallback = next.fallback();
+        return Math.max(next.definition().version(), fallback == null ? 0 : fallback.version());
     }
 
     void wasRead(NextRun next) {
@@ -53,7 +59,7 @@ final class NextVersion {
     }
 
     void wasTold(NextRun next) {
-        told = next.definition().version() >= told.definition().version() ? next : told;
+        told = wanted(next) >= wanted(told) ? next : told;
     }
 
     /** A start of that version has failed by its own fault. Returns whether there is a fallback, which is then next. */

@@ -326,6 +326,19 @@ class DefinedAppsTest {
     }
 
     @Test
+    void soIsOneWhoseNewVersionHasAlreadyFailed() {
+        serveVersionOne();
+        var awakeWhenDone = new ArrayList<List<String>>();
+        var fallenBack =
+                new NextRun(definition(1, "pools", "north"), definition(2, "pools", "north", "env.KEY", "bad"));
+
+        box.apps.redefine(shop, fallenBack, () -> awakeWhenDone.add(box.awake()));
+        box.pass(10);
+
+        assertThat(awakeWhenDone).containsExactly(List.of());
+    }
+
+    @Test
     void eachAppSleepsAfterItsOwnIdleTimeoutUnlessItIsAtWork() {
         for (String name : List.of("idle", "asking", "committing")) {
             box.app(name).definition = definition(1, "idle-timeout", "10s");
