@@ -146,6 +146,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Running the tests side by side](test-tiers.md)
 - [One judge for audits and drills](one-judge.md)
 - [Fuzzing the parsers of 0.6.0](fuzzing.md)
+- [Seeds that failed while 0.7.0 was built](traced-seeds-0.7.0.md)
 
 ## Checks of releases
 
