@@ -12,8 +12,9 @@ The guess was that the new features had caused them. Most were older, and the ne
 | 730601, 1d12ae58 | `EarlyRunsHold` | Under a lease of 2 s, an app that harms after 1 to 5 s had run for a whole lease. | 690c614e, [a suspect's turn](early-runs.md#harmful-apps) |
 | 820134, 537ac797 | `TakersAreReady` | The owner was unreachable, and such an owner waits for no taker, since its apps are dark. | 1d12ae58, in the checker |
 | 910260, 6b64de27 | `ConstraintsHold` | A version with a new constraint was marked as failed before its box heard of it. The fallback's lower number made the order look stale, so the old run went on in a forbidden pool. | Orders are compared by the version that is wanted. |
+| 940598, c3abee89 | `NoCrash` | One move left a vacancy, which stands for no binding, and the next froze and copied it. The simulator took the copy for absent, and the frozen one for a binding. | It takes both for absent. Only that seed shows it: a mover skips a vacancy that it merely lists. |
 
-The last came from 300 fresh small seeds. 300 with volumes found nothing, and with all these fixes, nor did 400 more small ones.
+910260 came from 300 fresh small seeds. 300 with volumes found nothing, and with all these fixes, nor did 400 more small ones.
 
 For 730060, two other fixes lost on paper. Killing the apps that are stopping would cost them their last commit. Counting on their memory for only a second would evict a whole box of apps that ignore the stop signal.
 

@@ -23,6 +23,7 @@ import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.Frozen;
+import lamplighter.protocol.state.move.Vacancies;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.simulator.kernel.World;
 import org.jspecify.annotations.Nullable;
@@ -250,7 +251,8 @@ public final class Whereabouts {
                     || (frozen.isPresent() && (target.stored(key) != null || isOutdated(left.get())))) {
                 continue;
             }
-            if (frozen.filter(version -> version.tag() == null).isEmpty()
+            if (frozen.filter(version -> version.tag() == null || Vacancies.isOne(key, version.body().length))
+                            .isEmpty()
                     && !(source.hasEndedListingsEarly() && isGarbage(key))
                     && writtenInSource.getOrDefault(key, 0L) <= lastNaming) {
                 throw new IllegalStateException("the move is over, and has not frozen and copied " + key);
