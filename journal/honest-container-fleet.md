@@ -1,6 +1,6 @@
 # The container fleet with real images and volumes
 
-**The full fleet misses its target, and failed its one finished run. The cause has not been found.**
+**The full fleet misses its target, and failed its one finished run. Its boxes queue for two locks of the kernel that they share, and that is not yet mended.**
 
 ## The problem
 
@@ -49,7 +49,25 @@ So the protocol is on time, and the loss lies between having the image and runni
 The machine's CPU was 45% busy. Boxes used 70% of their memory without cached files, one of them 93%, and 0.48 of a core as the deaths began. Each had 1.8 GB on disk, and the store 16 GB.
 One untested guess is that the boxes lose their cached files and then starve on the one disk. Another is that heirs had not finished their standing fetches.
 Halving the volumes shortened the set-up only from 350 to 320 s, so the guess that their bytes were its cost was wrong.
-Next, record each box's pressure on I/O and memory, and find what an early run waits for.
+
+### Two locks of the kernel
+
+Two more runs, at d86b9075, had 24 boxes and 720 apps. Every 3 s they noted the machine's pressure, and each thread in uninterruptible sleep with the place where it slept (`ps -eLo stat,wchan,comm`).
+Both were stopped before their reports. The guess about the disk looks wrong: once the images had come, the sampled pressure on I/O was mostly under 3%, and on memory about 1% or less.
+
+| run | threads asleep at once | mostly in | outcome |
+|---|---|---|---|
+| As committed | Up to about 270 | `bwrap` and `unshare`, making network namespaces; the guards' threads, making links | A guard missed its lease and its agent exited, before any fault. The apps were not all awake after 7 minutes. |
+| With no network namespace for each step of unpacking | Up to about 180 | `unshare` and the guards' threads as before; `bwrap` and `runc`, mounting | The apps woke, and four boxes were powered off. 8,540 of 88,000 requests failed, and agents exited unasked. |
+
+All of those wait for the lock on network devices (RTNL), or for the one on mounts. A kernel has one of each, so here 24 boxes share what each real box has to itself, and the figures may be much worse than a real fleet's.
+But three things are the product's own:
+
+- Each step of unpacking a layer makes and destroys a network namespace and a mount namespace. One empty network namespace for each guard would do. Leaving it out was not enough, and was not kept.
+- The guard's `runs` thread was among the sleepers, in `rtnl_newlink`. That would explain a guard that stops answering. It should never wait for that lock.
+- Standing fetches and sandboxes run at a low weight on a busy core. One that is preempted while it holds a lock would hold up all the others. That is a guess, since the holder was not recorded.
+
+Next, find the holder, mend these, and run the fleet with a kernel for each box, which tells the two causes apart.
 
 ## Small fleets
 
@@ -63,6 +81,8 @@ These four ran side by side on that VM, on eight cores each. Times are in second
 | `one-base` | e07d495a | 1; 9 | 10.09 | 12.82 | 12.82 | 56% | Only two were adopted. |
 
 None broke a promise, and all their databases were whole. The orphan that never came back, with seed 814095989, was not traced.
+
+Another run of `small` at e07d495a, with seed 484213354 and a load of 10 to 23, had 3 deaths and 30 orphans. It gave 7.38 s at p50 and 13.14 s at p99, the latter for an app that calls a server first. 17% missed.
 
 With 30 boxes and tiny images, 0.6.1 gave 9.99 s at p50 and 16.14 s at p99 in ten deaths. With 237 real images and no volumes, 2098fce1 gave 9.49 and 18.57 s in six; it had neither
 shared layers nor early runs. With 75 it gave 10.29 and 15.53 s, and 682 requests of bystanders failed, on a busy host.
