@@ -53,12 +53,12 @@ Halving the volumes shortened the set-up only from 350 to 320 s, so the guess th
 ### Two locks of the kernel
 
 Two more runs, at d86b9075, had 24 boxes and 720 apps. Every 3 s they noted the machine's pressure, and each thread in uninterruptible sleep with the place where it slept (`ps -eLo stat,wchan,comm`).
-Both were stopped before their reports. The guess about the disk looks wrong: once the images had come, the sampled pressure on I/O was mostly under 3%, and on memory about 1% or less.
+The first was stopped before any death. The guess about the disk looks wrong: once the images had come, the sampled pressure on I/O was mostly under 3%, and on memory about 1% or less.
 
 | run | threads asleep at once | mostly in | outcome |
 |---|---|---|---|
 | As committed | Up to about 270 | `bwrap` and `unshare`, making network namespaces; the guards' threads, making links | A guard missed its lease and its agent exited, before any fault. The apps were not all awake after 7 minutes. |
-| With no network namespace for each step of unpacking | Up to about 180 | `unshare` and the guards' threads as before; `bwrap` and `runc`, mounting | The apps woke, and four boxes were powered off. 8,540 of 88,000 requests failed, and agents exited unasked. |
+| With no network namespace for each step of unpacking | Up to about 180 | `unshare` and the guards' threads as before; `bwrap` and `runc`, mounting | Seed 633430196, four deaths. **76 of 118 orphans never came back,** 7,093 requests of bystanders failed, and two agents exited since their guards stopped answering. Claims took 6.8 s at the median. |
 
 All of those wait for the lock on network devices (RTNL), or for the one on mounts. A kernel has one of each, so here 24 boxes share what each real box has to itself, and the figures may be much worse than a real fleet's.
 But three things are the product's own:
