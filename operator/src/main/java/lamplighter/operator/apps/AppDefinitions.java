@@ -65,10 +65,7 @@ public final class AppDefinitions {
         });
         return checked(keys)
                 .thenCompose(_ -> registry.create(
-                        id,
-                        hasKeys,
-                        roster -> first.apply(roster, id).constraint(),
-                        DefinitionKeys.withSecretsHidden(keys)))
+                        id, hasKeys, roster -> first.apply(roster, id).constraint(), keys))
                 .thenCompose(read -> {
                     AppRow app = requireNonNull(read.app());
                     boolean isOurs = app.id().equals(id);
@@ -86,6 +83,7 @@ public final class AppDefinitions {
                                     app.ref(),
                                     DefinitionChange.Kind.CREATE,
                                     definition.keys(),
+                                    null,
                                     null,
                                     Order.USUAL_LIMIT)
                             .runFrom(read)
@@ -139,7 +137,7 @@ public final class AppDefinitions {
     private CompletableFuture<Defined> change(
             String name, DefinitionChange.Kind kind, Map<String, String> keys, @Nullable Long target, Duration limit) {
         AppRegistry registry = changes.registryOf(name);
-        Object[] command = {kind, name, new TreeMap<>(DefinitionKeys.withSecretsHidden(keys)), String.valueOf(target)};
+        Object[] command = {kind, name, new TreeMap<>(keys), String.valueOf(target)};
         return checked(keys).thenCompose(_ -> registry.readFor(command)).thenCompose(read -> {
             AppRow app = read.app();
             if (app == null) {
@@ -155,13 +153,24 @@ public final class AppDefinitions {
                             kind,
                             sealed(keys, read.roster(), app.id()),
                             target,
+                            context.sender().conditions().request(command).orElse(null),
                             limit)
                     .runFrom(read);
         });
     }
 
-    private static CompletableFuture<Void> checked(Map<String, String> keys) {
-        return Futures.done().thenRun(() -> DefinitionChange.refusing(() -> DefinitionKeys.check(keys)));
+    private CompletableFuture<Void> checked(Map<String, String> keys) {
+        return Futures.done()
+                .thenRun(() -> DefinitionChange.refusing(() -> {
+                    DefinitionKeys.check(keys);
+                    if (keys.entrySet().stream().anyMatch(key -> isSecret(key.getKey(), key.getValue()))) {
+                        context.sender().conditions().checkFitForSecrets();
+                    }
+                }));
+    }
+
+    private static boolean isSecret(String key, String value) {
+        return key.startsWith(DefinitionKeys.SECRET) && !value.isEmpty();
     }
 
     private SortedMap<String, String> sealed(Map<String, String> keys, Roster roster, AppId app) {
@@ -171,7 +180,7 @@ public final class AppDefinitions {
             }
         });
         var sealed = new TreeMap<>(keys);
-        sealed.replaceAll((key, value) -> key.startsWith(DefinitionKeys.SECRET) && !value.isEmpty()
+        sealed.replaceAll((key, value) -> isSecret(key, value)
                 ? sealer.seal(roster, app, key.substring(DefinitionKeys.SECRET.length()), value)
                 : value);
         sealed.computeIfPresent("schedule", (_, times) -> Schedule.asStored(times));

@@ -76,6 +76,9 @@ final class DefinitionChange {
     /** The version that a rollback names. */
     private final @Nullable Long target;
 
+    /** Null for a new app too, whose conditions the catalog checks. */
+    private final @Nullable RequestId requestId;
+
     /** Fixed by the first read. */
     private @Nullable Intent intent;
 
@@ -114,6 +117,7 @@ final class DefinitionChange {
             Kind kind,
             SortedMap<String, String> keys,
             @Nullable Long target,
+            @Nullable RequestId requestId,
             Duration limit) {
         this.context = context;
         this.changes = changes;
@@ -122,6 +126,7 @@ final class DefinitionChange {
         this.kind = kind;
         this.keys = keys;
         this.target = target;
+        this.requestId = requestId;
         this.limit = limit;
         began = context.now();
         // Of two that create an app alike, only one may be told that it is theirs.
@@ -149,7 +154,7 @@ final class DefinitionChange {
         looksUp = !deploys() && asksForLookup(read.roster());
         if (looksUp) {
             FormatCheck.requireNewest(read.roster(), "setting an image by its tag with no deploy");
-        } else if (requestId() != null) {
+        } else if (requestId != null) {
             FormatCheck.requireNewest(read.roster(), "a request id");
         }
         Order order = isForItsBox() && !onlyConfirms
@@ -184,7 +189,7 @@ final class DefinitionChange {
             askedForCopies = true;
             return after(() -> changes.orders().stateOf(app.id(), binding));
         }
-        intent = intent == null ? new Intent(kind, keys, request, requestId(), versions) : intent;
+        intent = intent == null ? new Intent(kind, keys, request, requestId, versions) : intent;
         draftedOn = versions;
         versionDrafted = 0;
         boolean isOver = outcomeIn(versions).isPresent()
@@ -296,15 +301,6 @@ final class DefinitionChange {
 
     private Conditions conditions() {
         return context.sender().conditions();
-    }
-
-    /** The catalog checks the conditions of a new app. */
-    private @Nullable RequestId requestId() {
-        return kind == Kind.CREATE
-                ? null
-                : conditions()
-                        .request(kind.name(), app.name(), DefinitionKeys.withSecretsHidden(arguments()))
-                        .orElse(null);
     }
 
     /** It may have moved the app already. A deploy that is under way puts the app where it belongs in the end. */

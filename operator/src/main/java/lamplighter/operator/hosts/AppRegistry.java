@@ -107,7 +107,7 @@ public final class AppRegistry {
      *
      * @param defined whether it is to take no hostname until {@link #markDefined}
      * @param constraint is asked before anything is changed, and may refuse
-     * @param keys with no secret's value, to tell a repeat by
+     * @param keys to tell a repeat by
      */
     public CompletableFuture<Read> create(
             AppId id, boolean defined, Function<Roster, Constraint> constraint, Map<String, String> keys) {

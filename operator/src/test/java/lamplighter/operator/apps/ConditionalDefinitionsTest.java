@@ -21,10 +21,11 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to a definition whose caller gives a precondition or a request id. */
 class ConditionalDefinitionsTest extends DefinedFleet {
+    private static final String ONCE = "order 17, 7c9e6679-7425-40de-944b-e07fc1f90ae7";
+
     interface Change extends Function<AppDefinitions, CompletableFuture<AppDefinitions.Defined>> {}
 
     ConditionalDefinitionsTest() {
@@ -46,12 +47,12 @@ class ConditionalDefinitionsTest extends DefinedFleet {
     @MethodSource("changes")
     void aLateRepeatSucceedsAndChangesNothing(Change change) {
         String seen = tag();
-        world.await(change.apply(given(seen, "once")));
+        world.await(change.apply(given(seen, ONCE)));
         cluster.tagged = "later";
         deploy("command=later", "secret.KEY=later");
         Versions before = stored();
 
-        world.await(change.apply(given(seen, "once")));
+        world.await(change.apply(given(seen, ONCE)));
 
         assertThat(stored()).isEqualTo(before);
     }
@@ -59,14 +60,14 @@ class ConditionalDefinitionsTest extends DefinedFleet {
     @ParameterizedTest
     @MethodSource("changes")
     void norDoesItReachALaterAppOfThatName(Change change) {
-        world.await(change.apply(given(null, "once")));
+        world.await(change.apply(given(null, ONCE)));
         world.await(cluster.changes.deleteApp(SHOP));
         cluster.add(SHOP, SHOP);
         deploy("command=anothers");
         deploy("command=anothers too");
         Versions before = stored();
 
-        assertThatThrownBy(() -> world.await(change.apply(given(null, "once"))))
+        assertThatThrownBy(() -> world.await(change.apply(given(null, ONCE))))
                 .hasMessageContaining("has been deleted since");
 
         assertThat(stored()).isEqualTo(before);
@@ -160,10 +161,10 @@ class ConditionalDefinitionsTest extends DefinedFleet {
     @Test
     void aRepeatJoinsTheDeployThatIsUnderWayAndSharesItsFailure() {
         String seen = tag();
-        var first = given(seen, "once").deploy(SHOP, keys("command=broken"), LIMIT);
+        var first = given(seen, ONCE).deploy(SHOP, keys("command=broken"), LIMIT);
         world.runUntil(() -> cluster.deployed.size() == 3);
 
-        assertThatThrownBy(() -> world.await(given(seen, "once").deploy(SHOP, keys("command=broken"), LIMIT)))
+        assertThatThrownBy(() -> world.await(given(seen, ONCE).deploy(SHOP, keys("command=broken"), LIMIT)))
                 .hasMessageContainingAll("version 3", "it exited");
 
         assertThatThrownBy(() -> world.await(first)).hasMessageContaining("version 3");
@@ -172,21 +173,53 @@ class ConditionalDefinitionsTest extends DefinedFleet {
 
     @Test
     void anIdServesOneChange() {
-        world.await(given(null, "once").set(SHOP, keys("env.A=1")));
+        world.await(given(null, ONCE).set(SHOP, keys("env.A=1")));
 
-        assertThatThrownBy(() -> world.await(given(null, "once").set(SHOP, keys("env.A=2"))))
+        assertThatThrownBy(() -> world.await(given(null, ONCE).set(SHOP, keys("env.A=2"))))
                 .hasMessageContaining("used for another change");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G634-request-id-ignores-a-secrets-value.md",
-            withExceptions = AssertionError.class)
     void evenIfTheOtherDiffersOnlyInASecretsValue() {
-        world.await(given(null, "once").set(SHOP, keys("secret.A=1")));
+        world.await(given(null, ONCE).set(SHOP, keys("secret.A=1")));
 
-        assertThatThrownBy(() -> world.await(given(null, "once").set(SHOP, keys("secret.A=2"))))
+        assertThatThrownBy(() -> world.await(given(null, ONCE).set(SHOP, keys("secret.A=2"))))
                 .hasMessageContaining("used for another change");
+    }
+
+    @Test
+    void andAlsoIfItMakesAnApp() {
+        var made = world.await(given(null, ONCE).create("new", keys("secret.A=1")));
+
+        assertThatThrownBy(() -> world.await(given(null, ONCE).create("new", keys("secret.A=2"))))
+                .hasMessageContaining("used for another change");
+        assertThat(world.await(given(null, ONCE).create("new", keys("secret.A=1")))
+                        .app())
+                .isEqualTo(made.app());
+    }
+
+    @Test
+    void anIdThatCanBeGuessedIsNotStoredWithASecret() {
+        String seen = tag();
+
+        assertThatThrownBy(() -> world.await(given(null, "order-17").set(SHOP, keys("secret.A=1"))))
+                .hasMessageContaining("random UUID");
+
+        assertThat(tag()).isEqualTo(seen);
+        world.await(given(null, "order-17").set(SHOP, keys("env.A=1", "secret.B=")));
+    }
+
+    /** Or whoever reads the bucket could test guesses at a secret. */
+    @Test
+    void whatIsStoredOfACommandDependsOnItsId() {
+        assertThat(new Conditions(List.of(), "one")
+                        .request("secret")
+                        .orElseThrow()
+                        .command())
+                .isNotEqualTo(new Conditions(List.of(), "other")
+                        .request("secret")
+                        .orElseThrow()
+                        .command());
     }
 
     private String tag() {

@@ -21,6 +21,10 @@ public record Conditions(List<String> tags, @Nullable String requestId) {
     private static final Pattern TAG = Pattern.compile("\\*|[0-9a-f]{1,32}(\\.[0-9]{1,19})?");
     private static final Pattern REQUEST_ID = Pattern.compile("[!-~][ -~]{0,254}");
 
+    /** Of version 4 or 7, which have at least 62 random bits. */
+    private static final Pattern RANDOM_UUID =
+            Pattern.compile("(?i)[0-9a-f]{8}-?[0-9a-f]{4}-?[47][0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}");
+
     public Conditions {
         tags = List.copyOf(tags);
         tags.forEach(Conditions::checkTag);
@@ -70,10 +74,18 @@ public record Conditions(List<String> tags, @Nullable String requestId) {
                 || tags.stream().anyMatch(seen -> seen.equals(ANY) || (seen + ".").startsWith(identity + "."));
     }
 
+    /** For a change with a secret, which its {@link RequestId} hides only for as long as the id cannot be guessed. */
+    public void checkFitForSecrets() {
+        if (requestId != null && !RANDOM_UUID.matcher(requestId).find()) {
+            throw new IllegalArgumentException(
+                    "the request id of a change with a secret must contain a random UUID, as 'uuidgen -r' prints");
+        }
+    }
+
     /**
      * What the deciding write stores, if the caller gave an id.
      *
-     * @param command its verb and arguments, as JSON can hold them, in a fixed order and with no secret's value
+     * @param command its verb and arguments, as JSON can hold them, in a fixed order. With a secret, call {@link #checkFitForSecrets} first.
      */
     public Optional<RequestId> request(Object... command) {
         return Optional.ofNullable(requestId).map(id -> RequestId.of(id, command));
