@@ -181,11 +181,7 @@ class UnaskedWakesTest extends DefinedFleet {
         world.runFor(Duration.ofMinutes(2));
 
         assertThat(cluster.woken).isEmpty();
-        // A standby reads it while the lease runs out, whatever the slot holds.
-        assertThat(world.takeCalls().stream()
-                        .dropWhile(call ->
-                                !(call.kind().equals("put") && call.key().startsWith("apps/"))))
-                .as("the calls from the claim on")
+        assertThat(world.takeCalls())
                 .isNotEmpty()
                 .noneMatch(call -> Stream.of("a", "b").anyMatch(call.machine()::equals)
                         && call.key().startsWith("catalog/"));

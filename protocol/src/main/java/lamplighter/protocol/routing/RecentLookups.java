@@ -2,7 +2,6 @@ package lamplighter.protocol.routing;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import lamplighter.protocol.state.catalog.Catalog;
-import lamplighter.protocol.state.catalog.Mapping;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class RecentLookups {
     private static final int PLACES = 1 << 13;
 
-    private record Answer(String hostname, @Nullable Mapping mapping) {}
+    private record Answer(String hostname, Catalog.@Nullable Lookup found) {}
 
     private record Answers(Catalog view, AtomicReferenceArray<@Nullable Answer> byHash) {}
 
     private volatile @Nullable Answers latest;
 
     @SuppressWarnings("ReferenceEquality")
-    @Nullable
-    Mapping lookup(Catalog view, String hostname) {
+    Catalog.@Nullable Lookup lookup(Catalog view, String hostname) {
         Answers answers = latest;
         if (answers == null || answers.view() != view) {
             answers = new Answers(view, new AtomicReferenceArray<>(PLACES));
@@ -29,9 +27,9 @@ final class RecentLookups {
         int place = hostname.hashCode() & (PLACES - 1);
         Answer answer = answers.byHash().get(place);
         if (answer == null || !answer.hostname().equals(hostname)) {
-            answer = new Answer(hostname, view.lookup(hostname));
+            answer = new Answer(hostname, view.lookupWithProof(hostname));
             answers.byHash().lazySet(place, answer);
         }
-        return answer.mapping();
+        return answer.found();
     }
 }

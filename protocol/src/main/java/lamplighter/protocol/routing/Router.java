@@ -135,13 +135,13 @@ public final class Router implements Routing {
         } else if (staleness.level() == Staleness.Level.OUTDATED) {
             return new Decision.Refuse(Refusal.STALE_CATALOG);
         }
-        Mapping mapping = recent.lookup(view, hostname);
-        if (mapping == null) {
+        Catalog.Lookup found = recent.lookup(view, hostname);
+        if (found == null) {
             return isRead ? new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME) : awaitRead(read);
-        } else if (mapping.isMoving()) {
+        } else if (found.mapping().isMoving()) {
             return new Decision.Hold(Refusal.MOVING);
         }
-        AppRow app = mapping.app();
+        AppRow app = found.mapping().app();
         Routes.Entry route = routes.get(app.slot());
         Decision obstacle = obstacle(app.slot(), route, wanted);
         if (obstacle != null || route == null) {
@@ -173,7 +173,8 @@ public final class Router implements Routing {
                         app.slot(),
                         route.generation(),
                         generation,
-                        view.head().version()),
+                        view.head().version(),
+                        found.proof()),
                 route.session().member);
     }
 
@@ -198,10 +199,11 @@ public final class Router implements Routing {
     @Override
     public HeldRequests.Account account(String hostname, Refusal reason) {
         Catalog view = catalog.view();
-        Mapping mapping = view == null ? null : recent.lookup(view, hostname);
-        if (mapping == null) {
+        Catalog.Lookup found = view == null ? null : recent.lookup(view, hostname);
+        if (found == null) {
             return reason == Refusal.STALE_CATALOG ? UNKNOWN_NAMES : new HeldRequests.Account(null, null);
         }
+        Mapping mapping = found.mapping();
         Routes.Entry route = routes.get(mapping.slot());
         boolean forBucket = reason == Refusal.BUCKET_AWAY || (reason == Refusal.LEASE_LAPSED && isBucketAway());
         // In an outage a box that is dead as well must still keep to its share, since the others may be serving.

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request's {@link Route}, as it travels from edge to box:
  * {@code Lamplighter-Route: SLOT SLOT_GENERATION GENERATION CATALOG_VERSION APP_ID APP HOSTNAME}; clients cannot send it and apps never see it.
+ * Its proof is in {@code Lamplighter-Proof}.
  *
  * @param patient whether it may wait at the box for as long as its app takes to start
  */
 public record Envelope(Route route, boolean patient) {
     private static final AsciiString PATIENT = AsciiString.cached("lamplighter-patient");
     private static final AsciiString ROUTE = AsciiString.cached("lamplighter-route");
+    private static final AsciiString PROOF = AsciiString.cached("lamplighter-proof");
     private static final AsciiString REPLY_TIMEOUT = AsciiString.cached("lamplighter-reply-timeout");
     private static final Duration USUAL_REPLY_TIMEOUT = Duration.ofMinutes(1);
 
@@ -43,6 +45,11 @@ public record Envelope(Route route, boolean patient) {
         } else {
             headers.remove(PATIENT);
         }
+        if (route.proof() == Route.NO_PROOF) {
+            headers.remove(PROOF);
+        } else {
+            headers.setInt(PROOF, route.proof());
+        }
         headers.set(
                 ROUTE,
                 route.slot() + " " + route.slotGeneration() + " " + route.generation() + " " + route.catalog() + " "
@@ -62,7 +69,8 @@ public record Envelope(Route route, boolean patient) {
                             Integer.parseInt(fields[0]),
                             Long.parseLong(fields[1]),
                             Long.parseLong(fields[2]),
-                            Long.parseLong(fields[3])),
+                            Long.parseLong(fields[3]),
+                            headers.getInt(PROOF, Route.NO_PROOF)),
                     headers.contains(PATIENT));
         } catch (IllegalArgumentException _) {
             return null;

@@ -6,7 +6,9 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
-import lamplighter.transport.Envelopes;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Route;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.AlphaChars;
@@ -21,9 +23,11 @@ class ParsingTest {
             @ForAll @AlphaChars @StringLength(min = 1) String app,
             @ForAll int slot,
             @ForAll long generation,
-            @ForAll long catalog) {
-        var sent = Envelopes.of(app, slot, generation, catalog);
-        var headers = new DefaultHttpHeaders();
+            @ForAll long catalog,
+            @ForAll int proof) {
+        var ref = new AppRef(new AppId("a".repeat(32)), app);
+        var sent = new Envelope(new Route("shop.example", ref, slot, generation, generation, catalog, proof), false);
+        var headers = new DefaultHttpHeaders().set("Lamplighter-Proof", "7"); // From an earlier try.
         sent.writeTo(headers);
         assertThat(Envelope.of(headers)).isEqualTo(sent);
     }

@@ -66,7 +66,6 @@ final class Claim {
     private final OwnershipContext ownership;
     private final Context context;
     private final int slot;
-    private final SlotMembers members;
     private final Consumer<@Nullable Holding> over;
     private @Nullable Job queued;
     private int requestsLeft;
@@ -106,7 +105,6 @@ final class Claim {
         this.context = ownership.context();
         this.slot = slot;
         this.over = over;
-        members = new SlotMembers(ownership, slot);
     }
 
     /** The first write is made over the blank object, unread. */
@@ -275,7 +273,7 @@ final class Claim {
         Member heir = ownership.roster().heir(slot);
         if (found != null && binding != null && isClaimed(binding) && !disowned) {
             // It landed unanswered, or an operator has amended it.
-            finish(new Holding(ownership, binding, found.tag(), epoch, members), job);
+            finish(new Holding(ownership, binding, found.tag(), epoch), job);
         } else if (found == null || binding == null || !ownership.shouldHold(slot)) {
             finish(null, job);
         } else if (binding.generation() == 0 && heir != null && isFirstStandby() && !leftToFirstHeir) {
@@ -344,7 +342,7 @@ final class Claim {
                 case ConditionalWrite.Landed landed -> {
                     ownership.reads().wrote(next);
                     report(next);
-                    finish(new Holding(ownership, next, landed.tag(), epoch, members), job);
+                    finish(new Holding(ownership, next, landed.tag(), epoch), job);
                 }
                 case ConditionalWrite.Lost lost -> {
                     context.report(Event.CLAIM_LOST, "slot %d changed under a claim".formatted(slot));
@@ -422,7 +420,6 @@ final class Claim {
         askIfOverdue(owner);
         if (writeOverEarlyRead != null) {
             requestsLeft = 0; // The owner has no reason to release, so only the roster can bring news.
-            members.readAhead(binding.fences());
         } else if (wantedMeanwhile) {
             readAtOnce();
         } else {

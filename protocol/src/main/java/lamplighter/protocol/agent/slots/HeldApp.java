@@ -21,6 +21,7 @@ import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.budget.Priority;
+import lamplighter.protocol.state.catalog.RouteProofs;
 import lamplighter.protocol.state.move.BucketMove;
 import org.jspecify.annotations.Nullable;
 
@@ -125,12 +126,21 @@ final class HeldApp implements AppTenure {
                 answer.accept(SlotMembers.ELSEWHERE);
             } else if (state instanceof State.Known known
                     && known.bytes() == null
-                    && known.definition().version() == 0) {
+                    && known.definition().version() == 0
+                    && !isProvenHere()) {
                 holding.members().check(app.id(), () -> holding.binding().fences(), state, answer);
             } else {
                 answer.accept(state);
             }
         });
+    }
+
+    /** No app leaves a slot without a fence above every version that had it there. */
+    private boolean isProvenHere() {
+        Route route = latest;
+        return route != null
+                && RouteProofs.proves(route)
+                && route.catalog() >= holding.binding().fences().of(app.id());
     }
 
     @Override
@@ -370,7 +380,13 @@ final class HeldApp implements AppTenure {
 
     void admitted(Route route) {
         Route before = latest;
-        if (before == null || before.catalog() < route.catalog() || before.generation() < route.generation()) {
+        if (before == null
+                || before.catalog() < route.catalog()
+                || before.generation() < route.generation()
+                || (before.proof() == Route.NO_PROOF
+                        && route.proof() != Route.NO_PROOF
+                        && before.catalog() == route.catalog()
+                        && before.generation() == route.generation())) {
             latest = route;
         }
         raiseTo(route.generation());

@@ -120,7 +120,7 @@ public final class Holding implements Tenure {
     private LocalTick yieldsUntil = LocalTick.LONG_AGO;
     private Scheduler.Timer pause = Scheduler.Timer.NONE;
 
-    Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch, SlotMembers members) {
+    Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
         this.ownership = ownership;
         this.context = ownership.context();
 
@@ -128,7 +128,7 @@ public final class Holding implements Tenure {
         this.tag = tag;
         this.readUnderEpoch = readUnderEpoch;
         mayWake = binding.awaits().isEmpty();
-        this.members = members;
+        members = new SlotMembers(ownership, binding.slot());
         commits = new CommitQueue(context, () -> ownership.roster().settings().rideOut());
         fencedNames = new FencedNames(context);
         orders = new OrderRunner(ownership, this, fencedNames);
@@ -151,12 +151,7 @@ public final class Holding implements Tenure {
             @Nullable List<UnaskedWakes.Saved> schedules) {}
 
     Holding(OwnershipContext ownership, Saved saved) {
-        this(
-                ownership,
-                saved.binding(),
-                saved.tag(),
-                saved.readUnderEpoch(),
-                new SlotMembers(ownership, saved.binding().slot()));
+        this(ownership, saved.binding(), saved.tag(), saved.readUnderEpoch());
         mayWake = saved.mayWake();
         isClaimTold = true;
         toldToLook = saved.toldToLook();

@@ -4,13 +4,17 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.binding.Fences;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogReader;
 
-/** With ride-out, apps must wake without the bucket. So each slot's {@link SlotMembers} are read ahead, and again when edges tell of a change. */
+/**
+ * With ride-out, apps must wake without the bucket. Until format 4, an edge's routes may have no proof. So each slot's {@link SlotMembers}
+ * are read ahead, and again when edges tell of a change.
+ */
 final class MembersUpkeep {
     private final OwnershipContext ownership;
     private final Context context;
@@ -27,6 +31,7 @@ final class MembersUpkeep {
     /** @param newest the latest version of the catalog that the box has heard of */
     void review(Collection<Holding> held, long newest) {
         if (reading
+                || ownership.roster().format() >= Format.NEWEST
                 || !ownership.roster().settings().rideOut()
                 || !context.elapsed(readAt, ownership.roster().timings().rosterPoll())) {
             return;

@@ -19,13 +19,13 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.RouteProofs;
 import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.cluster.Hashes;
 
 /**
- * Checks an edge's word for an app's slot (rule 12). An app with nothing stored here would otherwise start empty, beside its real copy.
+ * Checks the slot of a route that has no {@linkplain RouteProofs proof} (rule 12). An app with nothing stored here would otherwise start empty, beside its real copy.
  * So it starts only if the catalog had it here, in a read that began after its last fence. No app leaves a slot without one.
- * The {@link CatalogIndex} may spare the read.
  */
 final class SlotMembers {
     static final State ELSEWHERE = new State.HeldBack("the catalog has it in another slot, or not at all");
@@ -50,27 +50,10 @@ final class SlotMembers {
     private final OwnershipContext ownership;
     private final int slot;
     private volatile Listing listing = new Listing(new long[0], -1, Fences.NONE);
-    private CompletableFuture<Void> readAhead = Futures.done();
 
     SlotMembers(OwnershipContext ownership, int slot) {
         this.ownership = ownership;
         this.slot = slot;
-    }
-
-    /**
-     * For a standby, so that no start waits for the catalog after the claim (rule 26). An app that is fenced meanwhile is looked up again.
-     *
-     * @param stored those of a binding that has been read
-     */
-    void readAhead(Fences stored) {
-        if (readAhead.isDone()
-                && isBehind(0, stored)
-                && !ownership.catalog().index().isAsNewAs(stored)) {
-            readAhead = ownership
-                    .catalog()
-                    .readAhead(slot)
-                    .thenAccept(read -> read.ifPresent(catalog -> learn(catalog, stored)));
-        }
     }
 
     /**
@@ -79,7 +62,7 @@ final class SlotMembers {
      * @param fences the holding's, at any moment
      */
     void check(AppId app, Supplier<Fences> fences, State empty, Consumer<State> reply) {
-        if (isVouchedFor(app, fences.get())) {
+        if (listing.vouchesFor(app, fences.get())) {
             reply.accept(empty);
             return;
         }
@@ -87,8 +70,7 @@ final class SlotMembers {
         thread.execute(() -> {
             var answer = new CompletableFuture<State>();
             Scheduler.Timer late = thread.after(ANSWER_WITHIN, () -> answer.complete(new State.Unavailable()));
-            ownership.catalog().hurry(slot);
-            Futures.then(thread, readAhead, _ -> lookUp(app, fences.get(), empty, answer));
+            lookUp(app, fences.get(), empty, answer);
             Futures.then(thread, answer, state -> {
                 late.cancel();
                 reply.accept(state);
@@ -97,24 +79,17 @@ final class SlotMembers {
     }
 
     private void lookUp(AppId app, Fences before, State empty, CompletableFuture<State> answer) {
-        if (isVouchedFor(app, before)) {
+        if (listing.vouchesFor(app, before)) {
             answer.complete(empty);
             return;
         }
         Futures.then(ownership.agentsThread(), ownership.catalog().read(slot), read -> {
-            read.ifPresent(catalog -> {
-                learn(catalog, before);
-                ownership.catalog().reviewIndex(catalog, ownership.roster().slots());
-            });
+            read.ifPresent(catalog -> learn(catalog, before));
             answer.complete(
                     read.isEmpty()
                             ? new State.HeldBack("the catalog is damaged; run 'lamplighter recover'")
                             : listing.has(app) ? empty : ELSEWHERE);
         });
-    }
-
-    private boolean isVouchedFor(AppId app, Fences now) {
-        return listing.vouchesFor(app, now) || ownership.catalog().index().vouchesFor(app, slot, now);
     }
 
     /** Whether a start could have to wait for the bucket. */

@@ -179,7 +179,9 @@ public record AppLoad(
     }
 
     public AppLoad olderBy(int seconds) {
-        Routed later = routed == null ? null : new Routed(routed.catalog(), routed.offset(), routed.age() + seconds);
+        Routed later = routed == null
+                ? null
+                : new Routed(routed.catalog(), routed.offset(), routed.age() + seconds, routed.proof());
         return new AppLoad(
                 app, id, slot, perMinute, open, lasting, uses, startMillis, starting, later, trouble, troubleMillis);
     }

@@ -2,6 +2,8 @@ package lamplighter.protocol.state.beat;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.binding.Binding;
@@ -11,17 +13,22 @@ import lamplighter.protocol.state.binding.Binding;
  *
  * @param offset as in the app's row of the catalog; 0 if it adds nothing to the slot's generation, and so never will
  * @param age how many seconds its run has been ready
- *
+ * @param proof the route's
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"catalog", "offset", "age"})
-public record Routed(long catalog, long offset, int age) {
+@JsonPropertyOrder({"catalog", "offset", "age", "proof"})
+public record Routed(
+        long catalog,
+        long offset,
+        int age,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int proof) {
     /** @param binding of the tenure that the route is for */
     public static Routed by(Route route, Binding binding, int age) {
         return new Routed(
                 route.catalog(),
                 route.generation() > binding.generation() ? route.generation() - binding.claims() : 0,
-                age);
+                age,
+                route.proof());
     }
 
     /** What an edge with that catalog would send to a later owner. The binding's ceiling has covered any raise since. */
@@ -32,6 +39,7 @@ public record Routed(long catalog, long offset, int age) {
                 binding.slot(),
                 binding.generation(),
                 Math.max(binding.generation(), offset + binding.claims()),
-                catalog);
+                catalog,
+                proof);
     }
 }

@@ -14,12 +14,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * the buffer, which hides one in a leaf. Immutable.
  */
 public final class Catalog {
+    /** @param proof as in a {@link Route} */
+    public record Lookup(Mapping mapping, int proof) {}
+
     private final CatalogHead head;
+    private final RouteProofs proofs;
     private final ETag tag;
     private final Map<PageRef, Page> pages = new HashMap<>();
     private final Set<PageRef> standIns = new HashSet<>();
@@ -37,6 +43,7 @@ public final class Catalog {
     public Catalog(CatalogHead head, ETag tag, Collection<Page> pages) {
         this.head = head;
         this.tag = tag;
+        proofs = new RouteProofs(head);
         pages.forEach(page -> this.pages.put(page.ref(), page));
         head.log()
                 .forEach(row -> logByName
@@ -116,12 +123,22 @@ public final class Catalog {
 
     /** The rows of the hostname and of the app of this name. Needs that name. */
     public List<Row> named(String name) {
-        return rowsAt(Range.positionOf(name), name);
+        return rowsAt(Range.positionOf(name), name, null);
     }
 
     /** See {@link Mapping#resolve}. */
     public @Nullable Mapping lookup(String normalisedHost) {
         return Mapping.resolve(normalisedHost, this::named);
+    }
+
+    /** As {@link #lookup}, for a route. See {@link RouteProofs}. */
+    public @Nullable Lookup lookupWithProof(String normalisedHost) {
+        var hasChanged = new AtomicBoolean();
+        Mapping mapping = Mapping.resolve(
+                normalisedHost, name -> rowsAt(Range.positionOf(name), name, () -> hasChanged.set(true)));
+        return mapping == null
+                ? null
+                : new Lookup(mapping, hasChanged.get() ? Route.NO_PROOF : proofs.of(mapping.app()));
     }
 
     public @Nullable AppRow app(String name) {
@@ -131,7 +148,7 @@ public final class Catalog {
     /** The app with that id, if it is in that slot. A recovery may have given it another name. Needs that slot. */
     public @Nullable AppRow appIn(int slot, AppRef app) {
         AppRow found = AppRow.among(
-                rowsAt(Range.positionOf(Range.groupOf(Range.ofSlot(slot).from()), app.name()), app.name()));
+                rowsAt(Range.positionOf(Range.groupOf(Range.ofSlot(slot).from()), app.name()), app.name(), null));
         return found != null && found.id().equals(app.id()) && found.slot() == slot
                 ? found
                 : AppRow.among(rowsIn(Range.ofSlot(slot))
@@ -212,10 +229,13 @@ public final class Catalog {
         return logByName.getOrDefault(name, List.of());
     }
 
-    private List<Row> rowsAt(long position, String name) {
+    private List<Row> rowsAt(long position, String name, @Nullable Runnable ifChanged) {
         List<Row> rows = logged(name);
+        if (ifChanged != null && !proofs.isAsLogged(name, rows)) {
+            ifChanged.run();
+        }
         for (PageRef ref : head.pagesOf(new Range(position, position))) {
-            rows = overlay(page(ref).rowsAt(position, name), rows);
+            rows = overlay(page(ref).rowsAt(position, name, ifChanged), rows);
         }
         return rows;
     }

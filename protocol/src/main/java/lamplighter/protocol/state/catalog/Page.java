@@ -42,14 +42,20 @@ public final class Page {
 
     private final PageRef ref;
     private final ByteBuffer body;
+    private final ChunkSums sums;
     private final int domainsAt;
     private final int size;
     private final int indexAt;
     private final Supplier<List<Entry>> unsettled = Suppliers.memoize(this::findUnsettled);
 
     private Page(PageRef ref, ByteBuffer body) {
+        this(ref, body, new ChunkSums(body));
+    }
+
+    private Page(PageRef ref, ByteBuffer body, ChunkSums sums) {
         this.ref = ref;
         this.body = body;
+        this.sums = sums;
         int trailerAt = body.limit() - TRAILER_BYTES;
         domainsAt = body.getInt(trailerAt);
         size = body.getInt(trailerAt + Integer.BYTES);
@@ -88,11 +94,11 @@ public final class Page {
     }
 
     public Page storedAs(ETag tag) {
-        return new Page(ref.storedAs(tag), body);
+        return new Page(ref.storedAs(tag), body, sums);
     }
 
     Page standingFor(PageRef other) {
-        return new Page(other, body);
+        return new Page(other, body, sums);
     }
 
     /** Each once in its family. */
@@ -106,7 +112,7 @@ public final class Page {
     public Page offHeap() {
         return body.isDirect() || body.limit() < LARGE
                 ? this
-                : new Page(ref, ByteBuffer.allocateDirect(body.limit()).put(0, body, 0, body.limit()));
+                : new Page(ref, ByteBuffer.allocateDirect(body.limit()).put(0, body, 0, body.limit()), sums);
     }
 
     /** Its entries. */
@@ -114,12 +120,19 @@ public final class Page {
         return size;
     }
 
-    List<Row> rowsAt(long position, String name) {
+    /** @param ifChanged unless null, it is run if a byte that decides the answer is not as it was loaded */
+    List<Row> rowsAt(long position, String name, @Nullable Runnable ifChanged) {
+        var cursor = new Cursor(position, ifChanged);
+        List<Row> rows = find(cursor, position, name);
+        cursor.checkWhatItPassed();
+        return rows;
+    }
+
+    private List<Row> find(Cursor cursor, long position, String name) {
         int dot = endOfLabel(name);
         var label = new Packer();
         label.name(name.substring(0, dot));
         byte[] packed = label.toBytes();
-        var cursor = new Cursor(position);
         while (cursor.advance(position)) {
             if (new Unpacker(body, cursor.labelAt).nameIs(packed)) {
                 Entry entry = cursor.entry();
@@ -132,7 +145,7 @@ public final class Page {
     }
 
     Iterator<Entry> entries(Range range) {
-        var cursor = new Cursor(range.from());
+        var cursor = new Cursor(range.from(), null);
         return new AbstractIterator<>() {
             @Override
             protected @Nullable Entry computeNext() {
@@ -153,7 +166,7 @@ public final class Page {
 
     private List<Entry> findUnsettled() {
         var found = new ArrayList<Entry>();
-        var cursor = new Cursor(0);
+        var cursor = new Cursor(0, null);
         while (cursor.advance(Long.MAX_VALUE)) {
             if ((cursor.rows & Entry.HAS_UNSETTLED) != 0) {
                 found.add(cursor.entry());
@@ -175,6 +188,9 @@ public final class Page {
     /** Steps over entries, and unpacks only those that are asked for. */
     private final class Cursor {
         private final Unpacker in;
+        private final @Nullable Runnable ifChanged;
+        private final int firstBlock;
+        private final int firstAt;
         private int next;
         private int labelAt;
         private int domainAt;
@@ -187,7 +203,8 @@ public final class Page {
         private int groupsDomainAt;
 
         /** Before the first entry that may be at that position. */
-        Cursor(long position) {
+        Cursor(long position, @Nullable Runnable ifChanged) {
+            this.ifChanged = ifChanged;
             int block = 0;
             for (int beyond = Math.ceilDiv(size, BLOCK); beyond - block > 1; ) {
                 int middle = (block + beyond) >>> 1;
@@ -199,6 +216,20 @@ public final class Page {
             }
             next = block * BLOCK;
             in = new Unpacker(body, size == 0 ? 0 : body.getInt(indexAt + block * INDEX_BYTES + Long.BYTES));
+            firstBlock = block;
+            firstAt = in.at();
+        }
+
+        /** The index where it began and ended shows that no other block has the position. */
+        void checkWhatItPassed() {
+            check(firstAt, in.at());
+            check(indexAt + firstBlock * INDEX_BYTES, indexAt + (next / BLOCK + 1) * INDEX_BYTES);
+        }
+
+        private void check(int from, int to) {
+            if (ifChanged != null && !sums.hold(body, from, to)) {
+                ifChanged.run();
+            }
         }
 
         /** False once no further entry can be at or before that position. */
@@ -235,7 +266,10 @@ public final class Page {
         }
 
         private String nameAt(int label, int domain) {
-            return new Unpacker(body, label).name().concat(new Unpacker(body, domain).name());
+            var ofDomain = new Unpacker(body, domain);
+            String name = new Unpacker(body, label).name().concat(ofDomain.name());
+            check(domain, ofDomain.at());
+            return name;
         }
     }
 }

@@ -139,7 +139,7 @@ class CatalogFormatTest {
         Page page = Page.decode(REF, encode(rows));
 
         for (String name : asked) {
-            assertThat(page.rowsAt(Range.positionOf(name), name))
+            assertThat(page.rowsAt(Range.positionOf(name), name, null))
                     .isEqualTo(
                             rows.stream().filter(row -> row.name().equals(name)).toList());
         }

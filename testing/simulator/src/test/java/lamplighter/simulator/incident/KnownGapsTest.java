@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import lamplighter.apps.RunTenure;
-import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.BucketHealth.Access;
@@ -117,22 +116,6 @@ class KnownGapsTest extends Incident {
 
         assertThat(owner()).isNotEqualTo(dead);
         demand(get() instanceof Answer.Served, "it is served within 60 s");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/K33-gaps-in-a-ride-out.md", withExceptions = Gap.class)
-    void anAppThatIsAddedAsAnOutageBeginsWakesInTheRide() {
-        build(FleetSpec.of(6, 3, 1, 1, RIDING, Set.of()));
-        fleet.open();
-        runFor(30);
-        fleet.boxes().forEach(box -> box.uplink().delayRequests("get catalog/", seconds(5), FOR_GOOD));
-        complete(fleet.operator().add(List.of(new Assignment("new.example", null)), false));
-        runFor(2);
-        fleet.store().goAway(FOR_GOOD, true);
-        runFor(40);
-
-        assertThat(get()).isInstanceOf(Answer.Served.class);
-        demand(await(send("new.example", false)) instanceof Answer.Served, "apps wake through an outage");
     }
 
     @Test

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
@@ -19,7 +18,7 @@ import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 
 /**
- * A slot that is rebound may still be dark. These apps have neither state nor a definition, so each must be found in the catalog before
+ * A slot that is rebound may still be dark. These apps have neither state nor a definition, so each needs proof of its slot before
  * it starts. The fleet, its slots and the store's throttle are a tenth of the reference size.
  */
 class SiteServedAgainTest extends Incident {
@@ -35,32 +34,8 @@ class SiteServedAgainTest extends Incident {
     }
 
     @Test
-    void heirsThatHaveWokenAppsOfASmallCatalogReadNoneOfItAgain() {
+    void heirsReadNoCatalog() {
         openATenth();
-        everythingIsServed();
-        runFor(10);
-        fleet.boxes().forEach(this::countCatalogReads);
-
-        assertThat(secondsToServeALostSite()).isLessThan(10.5);
-        assertThat(catalogReads).hasValue(0);
-    }
-
-    @Test
-    void norDoThoseThatWokeTheirFirstAppsBeforeMostWereAdded() {
-        buildATenth();
-        fleet.makeCluster();
-        List<String> first =
-                IntStream.range(0, SLOTS / 4).mapToObj(SimulatedFleet::hostname).toList();
-        complete(fleet.operator()
-                .add(first.stream().map(name -> new Assignment(name, null)).toList(), false));
-        fleet.startBoxes();
-        fleet.startEdges();
-        runFor(70);
-        everythingIsServed();
-        fleet.importHostnames();
-        runFor(70);
-        everythingIsServed();
-        runFor(10);
         fleet.boxes().forEach(this::countCatalogReads);
 
         assertThat(secondsToServeALostSite()).isLessThan(10.5);

@@ -3,23 +3,29 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.routing.Decision;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 
 /** An edge's memory has a wrong bit in an app's slot. */
 class WrongRouteTest extends Incident {
+    /** That of a sound route, which the wrong one keeps. */
+    private int proof;
+
     @Test
     void aBoxDoesNotStartAnAppThatIsInAnotherSlot() {
         open(2, 1, 12, Settings.DEFAULT);
-        post();
+        postAndKeepTheProof();
 
         assertThat(startOn(allBut(owner()).getFirst())).isInstanceOf(AppTenure.State.HeldBack.class);
     }
@@ -27,7 +33,7 @@ class WrongRouteTest extends Incident {
     @Test
     void norWhileItCannotReadTheCatalog() {
         open(2, 1, 12, Settings.DEFAULT);
-        post();
+        postAndKeepTheProof();
         BoxMachine other = allBut(owner()).getFirst();
         other.uplink().delayRequests("get catalog/", seconds(3), FOR_GOOD);
 
@@ -43,10 +49,10 @@ class WrongRouteTest extends Incident {
     }
 
     @Test
-    void norAtTheSlotsHeirThatIndexedTheCatalogBeforeTheAppLeft() {
+    void norAtTheHeirOfTheSlotThatTheAppHasLeft() {
         openShared(3, 6, 3);
         everythingIsServed();
-        post();
+        postAndKeepTheProof();
         int slot = shopsApp().slot();
         BoxMachine from = owner();
         complete(fleet.operator().moveApp(SHOP, allBut(from).getFirst().name()));
@@ -79,11 +85,32 @@ class WrongRouteTest extends Incident {
         assertThat(await(send("new.example", false))).isInstanceOf(Answer.Served.class);
     }
 
+    @Test
+    void anAppThatIsAddedAsAnOutageBeginsWakesInTheRide() {
+        build(FleetSpec.of(6, 3, 1, 1, WITNESSED.withRideOut(true), Set.of()));
+        fleet.open();
+        runFor(30);
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("get catalog/", seconds(5), FOR_GOOD));
+        complete(fleet.operator().add(List.of(new Assignment("new.example", null)), false));
+        runFor(2);
+        fleet.store().goAway(FOR_GOOD, true);
+        runFor(40);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(await(send("new.example", false))).isInstanceOf(Answer.Served.class);
+    }
+
     private BoxMachine runTheShopBesideANeighbour() {
         openShared(2, 2, 1);
         await(send(SimulatedFleet.hostname(1), false));
-        post();
+        postAndKeepTheProof();
         return owner();
+    }
+
+    private void postAndKeepTheProof() {
+        post();
+        proof = ((Decision.Forward) edge().lookUp(SHOP)).route().proof();
+        assertThat(proof).isNotEqualTo(Route.NO_PROOF);
     }
 
     private AppTenure.State startOn(BoxMachine other) {
@@ -97,7 +124,7 @@ class WrongRouteTest extends Incident {
                 .findFirst()
                 .orElseThrow();
         var route = new Route(
-                SHOP, shopsApp().ref(), tenure.slot(), tenure.generation(), tenure.generation(), Long.MAX_VALUE);
+                SHOP, shopsApp().ref(), tenure.slot(), tenure.generation(), tenure.generation(), Long.MAX_VALUE, proof);
         var state = new CompletableFuture<AppTenure.State>();
 
         other.process()
