@@ -1,5 +1,7 @@
 package lamplighter.runner.sockets;
 
+import com.google.common.net.InetAddresses;
+import java.net.InetAddress;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -15,31 +17,37 @@ public final class WrongPort {
 
     /** The end of a sentence. */
     public static String advice(Members run, String address) {
-        int dialled = RunSockets.serverAt(address).getPort();
-        List<Integer> ports = portsOf(run, address);
+        InetSocketAddress dialled = RunSockets.serverAt(address);
+        List<InetSocketAddress> listeners = listenersOf(run, address);
+        List<InetAddress> onThatPort = listeners.stream()
+                .filter(listener -> listener.getPort() == dialled.getPort())
+                .map(InetSocketAddress::getAddress)
+                .toList();
         String advice = "";
-        if (ports.contains(dialled)) {
-            advice = "; have it listen on 0.0.0.0";
-        } else if (!ports.isEmpty()) {
+        if (onThatPort.stream().anyMatch(host -> host.isAnyLocalAddress() || host.equals(dialled.getAddress()))) {
+            advice = "; it listens there now, so it may need longer to start";
+        } else if (!onThatPort.isEmpty()) {
+            advice = "; it listens on %s, so have it listen on 0.0.0.0".formatted(InetAddresses.toAddrString(onThatPort.getFirst()));
+        } else if (!listeners.isEmpty()) {
             advice = "; it listens on %s, so set 'port'"
-                    .formatted(ports.stream()
+                    .formatted(listeners.stream()
+                            .map(InetSocketAddress::getPort)
+                            .distinct()
+                            .sorted()
                             .limit(MOST_NAMED)
                             .map(String::valueOf)
                             .collect(joining(" and ")));
         }
-        return " on port " + dialled + advice;
+        return " on port " + dialled.getPort() + advice;
     }
 
     /** The box's own listener for the state API is in there too. */
-    private static List<Integer> portsOf(Members run, String address) {
+    private static List<InetSocketAddress> listenersOf(Members run, String address) {
         try (var table = RunSockets.tableOf(address)) {
-            var own = new RunSockets(table, address.substring(0, address.indexOf('@')), run);
+            var own = new RunSockets(table, address.split("@")[0], run);
             return table.allListeners().stream()
                     .filter(listener -> own.isOwn(listener.entry()))
                     .map(SocketTable.Connection::address)
-                    .map(InetSocketAddress::getPort)
-                    .distinct()
-                    .sorted()
                     .toList();
         } catch (IOException _) {
             return List.of(); // It has just ended.
