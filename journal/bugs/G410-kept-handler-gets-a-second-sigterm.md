@@ -1,8 +1,8 @@
-# G410: an app that keeps its handler gets a second SIGTERM (narrowed)
+# G410: an app that keeps its handler gets a second SIGTERM (fixed for root; the rest is a limit)
 
 **Found by** [the table of start scripts](../stopping.md). It is what remains of G92, G213 and G392. 0.6.0 sent the second signal at once.
 
-**Fixed as far as Docker goes,** by [leaving the whole timeout to the wrapper](../stopping-as-docker-does.md), and also for a script that passes the signal on and exits. What is left is a program that does so.
+**Fixed as far as Docker goes,** by [leaving the whole timeout to the wrapper](../stopping-as-docker-does.md), and also for a script that passes the signal on and exits.
 
 **How it showed.** A wrapper passes the signal on. The app keeps its handler, which exits at a repeat. If it outlives the wrapper, or saves for over a third of the timeout, the guard signals it too, and its last commit is lost.
 
@@ -12,6 +12,26 @@
 
 [Tracing by ptrace](../stopping.md#tracing-undone) ended it, but lost commits that are kept without it. On a box, an app that saves for 1.5 s beneath npm or tini loses 6 of 6.
 
-**Left to try.** The `signal_deliver` tracepoint.
+**Fix.** The kernel counts each run of a handler, on the tracepoint `signal_deliver` (`SignalCounter`). A process whose turn comes gets no signal if its count is above nought. Every wait stays as it was, and the app waits for nobody.
+All four scripts of `PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE` lost their commit before, and save now.
 
-**Test.** `TerminationTest.anAppThatKeepsItsHandlerAndOutlivesAProgramThatPassedItOnGetsOneSignal`, expected to fail. The tables `SLOW_WRAPPERS` and `SCRIPTS_THAT_PASS_IT_ON_AND_LEAVE` have the rest.
+**Costs.** Only handlers beneath a process that heeds the signal are counted, up to 512 threads of a run. A thread took 0.09 ms of CPU, in a prototype on a busy machine.
+To close the last counter took 0.16 s, so the guard keeps one open, and holds them all in a table of descriptors apart from its pipes.
+A process that takes the signal through `sigwait` runs no handler. It is spared only if a child shows that it passed the signal on.
+
+## What has no fix
+
+**Two signals from the app's own wrapper.** `dumb-init npm start` sends two, and an app that exits at a repeat needs the second dropped. Take a wrapper that does the same on purpose,
+above an app that waits for its clients at the first and saves at the second. That saves under Docker, and needs the second delivered. The two are alike until the second has been delivered.
+
+**A box for which the kernel counts nothing,** as one that is not root. It logs that at its first such stop. Take a wrapper that exits at SIGTERM, above a busy app that keeps its handler.
+
+| the wrapper | the app | it needs |
+|---|---|---|
+| Has passed the signal on | Saves slowly, and exits at a repeat | No signal |
+| Has not | Exits unsaved soon after its parent or its sidecar | A signal at once |
+
+`/proc` shows the same for both. Without privilege Linux tells of another's signals only by stopping the receiver for a tracer, or the sender for a seccomp listener.
+The first [loses other apps' commits](../stopping.md#tracing-undone), and the second [makes calls fail](signal-interrupts-setpgid.md) that cannot under Docker.
+
+**Tests.** In `TerminationTest`, that table, `SLOW_WRAPPERS` and `SCRIPTS_THAT_PASS_IT_ON_AND_LEAVE`. `anAppWhoseOwnWrapperSignalsTwiceGetsOneSignal` is expected to fail.

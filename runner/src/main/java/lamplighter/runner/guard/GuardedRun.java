@@ -399,7 +399,7 @@ final class GuardedRun implements LiveRun {
                 .filter(process -> !spared.contains((int) process.pid()))
                 .toList();
         termination = new Termination(processes, signal, stopTimeout);
-        whenGone(termination::releasePipes);
+        whenGone(termination::release);
         follow(termination);
     }
 

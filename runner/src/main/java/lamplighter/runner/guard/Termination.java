@@ -11,12 +11,15 @@ import java.util.stream.Stream;
 import lamplighter.runner.linux.HeldPipe;
 import lamplighter.runner.linux.Manners;
 import lamplighter.runner.linux.ProcessStat;
+import lamplighter.runner.linux.SignalCounter;
+import lamplighter.runner.linux.SocketPairs;
 import lamplighter.runner.linux.StopSignal;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each process of a run one signal to stop, so that whatever saves under Docker saves here. Many handlers take a second signal
- * for an order to exit at once, a parent such as npm or tini passes its own on, and Linux does not show whether it has.
+ * for an order to exit at once, a parent such as npm or tini passes its own on. So a process whose turn has come gets
+ * none if a {@link SignalCounter} says that it has had one. The order below is also for boxes on which the kernel counts nothing.
  *
  * <p><b>Until the timeout, nothing is sent beneath a process that heeds the signal.</b> Docker signals only the first process, and
  * leaves the rest to it. Where Docker would kill, as when that process exits or the timeout is over, the others are asked instead.
@@ -39,7 +42,10 @@ final class Termination {
     static final Duration LOOK_GAP = Duration.ofMillis(50);
 
     /** Each takes a descriptor. */
-    private static final int MOST_HELD = 16;
+    private static final int MOST_HELD = 64;
+
+    /** Threads, of the oldest processes. */
+    private static final int MOST_COUNTED = 512;
 
     private final Duration patience;
 
@@ -48,6 +54,8 @@ final class Termination {
 
     /** By name. */
     private final Map<String, HeldPipe> held = new HashMap<>();
+
+    private final Map<Member, SignalCounter> counters = new HashMap<>();
 
     private boolean isOvertime;
 
@@ -71,6 +79,8 @@ final class Termination {
         final int rank;
 
         final @Nullable String standardInput;
+
+        /** By the names that their readers see. */
         final List<String> outputs;
 
         @Nullable
@@ -80,8 +90,9 @@ final class Termination {
         @Nullable
         Member foreground;
 
-        /** What it has open for reading, with the descriptors. Empty if it has no child. */
-        final Map<String, Integer> childrenMayFeed = new HashMap<>();
+        /** What it has open for reading, with the descriptors. Null unless a descendant has an output of its own. */
+        @Nullable
+        Map<String, Integer> childrenMayFeed;
 
         /** It waits for the writers of these. */
         final Set<String> inputs = new HashSet<>();
@@ -128,19 +139,21 @@ final class Termination {
             standardInput = Manners.stream(pid, 0).orElse(null);
             Stream.ofNullable(standardInput).forEach(inputs::add);
             outputs = Stream.concat(Manners.stream(pid, 1).stream(), Manners.stream(pid, 2).stream())
+                    .map(name -> name.equals(standardInput)
+                            ? name
+                            : SocketPairs.otherEnd(pid, name).orElse(name))
                     .toList();
             mayHearFromAbove = parent != null;
         }
 
-        void noteChild() {
-            if (!hasChild) {
-                hasChild = true;
-                childrenMayFeed.putAll(Manners.inputs(pid));
-            }
+        @Nullable
+        Integer descriptorOf(String pipe) {
+            childrenMayFeed = childrenMayFeed == null ? Manners.inputs(pid) : childrenMayFeed;
+            return childrenMayFeed.get(pipe);
         }
 
         boolean reads(String pipe) {
-            return pipe.equals(standardInput) || childrenMayFeed.containsKey(pipe);
+            return pipe.equals(standardInput) || (childrenMayFeed != null && childrenMayFeed.containsKey(pipe));
         }
 
         boolean waits() {
@@ -174,20 +187,24 @@ final class Termination {
             }
             var member = new Member(process, stat, byId.getOrDefault(stat.parent(), starter), signal);
             if (member.parent != null) {
-                member.parent.noteChild();
+                member.parent.hasChild = true;
                 if (!member.isDaemon && !written.contains(member.standardInput)) {
                     member.parent.foreground = member.isInBackground ? null : member;
                 }
             }
             member.inputs.removeAll(member.outputs);
-            for (Member above = member.parent; above != null; above = above.parent) {
-                notePipes(member, above);
-            }
             written.addAll(member.outputs);
             starter = starter == null || member.hasTrap ? member : starter;
             byId.put(member.pid, member);
             members.add(member);
         }
+        Set<String> fromApps = outputsOfApps();
+        for (Member one : members) {
+            for (Member above = one.parent; above != null; above = above.parent) {
+                notePipes(one, above, fromApps);
+            }
+        }
+        countSignals();
         for (Member one : members) {
             while (one.parent != null && one.parent.onlyReads) {
                 one.parent = one.parent.parent;
@@ -195,14 +212,57 @@ final class Termination {
         }
     }
 
-    private void notePipes(Member writer, Member ancestor) {
+    /** What those that heed the signal write to, also through others such as {@code tee}. Any other writer may need its pipe to break. */
+    private Set<String> outputsOfApps() {
+        Set<String> streams = new HashSet<>();
+        boolean grew = true;
+        while (grew) {
+            grew = false;
+            for (Member one : members) {
+                grew |= (one.heeds || streams.contains(one.standardInput)) && streams.addAll(one.outputs);
+            }
+        }
+        return streams;
+    }
+
+    /** Of each handler that an ancestor may signal. */
+    private void countSignals() {
+        Set<Member> beneathOneThatHeeds = new HashSet<>();
+        int left = MOST_COUNTED;
+        for (Member one : members) {
+            if (one.parent != null && (one.parent.heeds || beneathOneThatHeeds.contains(one.parent))) {
+                beneathOneThatHeeds.add(one);
+                SignalCounter counter = one.catches && left > 0
+                        ? SignalCounter.of(one.pid, one.signal, left).orElse(null)
+                        : null;
+                if (counter != null) {
+                    counters.put(one, counter);
+                    left -= counter.threads();
+                }
+            }
+        }
+    }
+
+    /** From another than the guard. One that waits for the signal with no handler, as tini does, shows it only by passing it on. */
+    private boolean hasHadItsSignal(Member one) {
+        SignalCounter counter = counters.get(one);
+        return counter != null
+                ? counter.hasCome()
+                : one.heeds
+                        && !one.catches
+                        && members.stream()
+                                .anyMatch(child -> one.equals(child.parent) && child.waits() && hasHadItsSignal(child));
+    }
+
+    private void notePipes(Member writer, Member ancestor, Set<String> fromApps) {
         for (String pipe : writer.outputs) {
-            Integer descriptor = ancestor.childrenMayFeed.get(pipe);
-            if (descriptor != null && !ancestor.outputs.contains(pipe)) {
-                if (writer.heeds && held.size() < MOST_HELD) {
+            Integer descriptor = ancestor.outputs.contains(pipe) ? null : ancestor.descriptorOf(pipe);
+            if (descriptor != null) {
+                if (fromApps.contains(pipe) && held.size() < MOST_HELD) {
                     held.computeIfAbsent(
                             pipe,
-                            _ -> HeldPipe.inputOf(ancestor.pid, descriptor).orElse(null));
+                            _ -> HeldPipe.inputOf(ancestor.pid, descriptor, pipe)
+                                    .orElse(null));
                 }
                 if (ancestor.heeds) {
                     ancestor.inputs.remove(pipe); // Each would wait for the other.
@@ -283,7 +343,7 @@ final class Termination {
             if (one.waits() && !spared.contains(one) && isDue(one, now, anAppWaits)) {
                 one.asked = true;
                 one.signalledAt = now;
-                sent |= one.signal.sendTo(one.process);
+                sent |= hasHadItsSignal(one) || one.signal.sendTo(one.process);
             }
             one.mayHearFromAbove = one.parent != null && one.parent.mayPassItOnTo(one);
         }
@@ -299,7 +359,9 @@ final class Termination {
         });
     }
 
-    void releasePipes() {
+    void release() {
+        counters.values().forEach(SignalCounter::close);
+        counters.clear();
         held.values().forEach(HeldPipe::close);
         held.clear();
     }

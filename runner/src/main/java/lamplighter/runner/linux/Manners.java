@@ -1,5 +1,8 @@
 package lamplighter.runner.linux;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -8,12 +11,12 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What {@code /proc} shows, beyond {@link ProcessStat}, of how a process will take a stop. No call touches a disk. */
 public final class Manners {
-    /** A launcher makes its pipes early, and a server may have thousands of sockets. */
-    private static final int DESCRIPTORS_SEARCHED = 32;
+    /** The lowest. A server may have thousands of sockets. */
+    private static final int DESCRIPTORS_SEARCHED = 1024;
 
     private Manners() {}
 
@@ -31,6 +34,10 @@ public final class Manners {
         return call.contains("sigtimedwait")
                 || signal.isIn(mask(pid, "SigBlk:"))
                 || (call.equals("0") && !ProcessStat.childrenOf(pid).isEmpty());
+    }
+
+    static boolean isPending(int pid, StopSignal signal) {
+        return signal.isIn(mask(pid, "ShdPnd:"));
     }
 
     /** From {@code status}, since {@code stat} leaves out the real-time signals. */
@@ -59,7 +66,9 @@ public final class Manners {
     /** The {@linkplain #stream streams} that it has open for reading, each with a descriptor. */
     public static Map<String, Integer> inputs(int pid) {
         Map<String, Integer> inputs = new HashMap<>();
-        IntStream.range(0, DESCRIPTORS_SEARCHED)
+        Stream.of(requireNonNullElse(new File("/proc/" + pid + "/fd").list(), new String[0]))
+                .limit(DESCRIPTORS_SEARCHED)
+                .map(Integer::valueOf)
                 .filter(descriptor -> isReadable(pid, descriptor))
                 .forEach(descriptor -> stream(pid, descriptor).ifPresent(name -> inputs.putIfAbsent(name, descriptor)));
         return inputs;

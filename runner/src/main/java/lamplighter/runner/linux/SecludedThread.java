@@ -34,19 +34,25 @@ final class SecludedThread {
     }
 
     /** Its ends can be used only within {@link #run}. */
-    synchronized int[] pipe() throws IOException {
+    int[] pipe() throws IOException {
+        seclude();
+        return openPipe();
+    }
+
+    /** Call it before any task opens a descriptor. */
+    synchronized void seclude() throws IOException {
         if (!isSecluded) {
             close(openPipe()); // Loads the classes while that can be done.
-            if (!CompletableFuture.supplyAsync(SecludedThread::seclude, thread).join()) {
+            if (!CompletableFuture.supplyAsync(SecludedThread::leaveSharedTable, thread)
+                    .join()) {
                 LOG.log(WARNING, "close_range was refused, so apps may outlive a guard that is slow to die");
             }
             isSecluded = true;
         }
-        return openPipe();
     }
 
     /** Copies the table, and closes all but the standard streams and the file from which the JVM reads its own classes. */
-    private static boolean seclude() {
+    private static boolean leaveSharedTable() {
         if (SYSCALL.call(CLOSE_RANGE, Integer.MAX_VALUE, Integer.MAX_VALUE, CLOSE_RANGE_UNSHARE) != 0) {
             return false;
         }

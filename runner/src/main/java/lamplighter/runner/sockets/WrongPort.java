@@ -1,10 +1,10 @@
 package lamplighter.runner.sockets;
 
-import com.google.common.net.InetAddresses;
-import java.net.InetAddress;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import lamplighter.runner.run.Members;
@@ -27,7 +27,8 @@ public final class WrongPort {
         if (onThatPort.stream().anyMatch(host -> host.isAnyLocalAddress() || host.equals(dialled.getAddress()))) {
             advice = "; it listens there now, so it may need longer to start";
         } else if (!onThatPort.isEmpty()) {
-            advice = "; it listens on %s, so have it listen on 0.0.0.0".formatted(InetAddresses.toAddrString(onThatPort.getFirst()));
+            advice = "; it listens on %s, so have it listen on 0.0.0.0"
+                    .formatted(InetAddresses.toAddrString(onThatPort.getFirst()));
         } else if (!listeners.isEmpty()) {
             advice = "; it listens on %s, so set 'port'"
                     .formatted(listeners.stream()

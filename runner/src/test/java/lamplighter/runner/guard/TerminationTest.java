@@ -132,6 +132,7 @@ class TerminationTest {
                 exec $MASTER forwards tini -s -- $APP
                 exec $MASTER forwards dumb-init $APP
                 exec $MASTER forwards catatonit -- $APP
+                exec node -e 'require("child_process").spawn(process.env.APP, {shell: "bash"}).stdout.resume()'
                 """),
 
         PARENTS_THAT_PASS_NOTHING_ON(ofSeconds(30), """
@@ -203,13 +204,25 @@ class TerminationTest {
                 said=$($APP)
                 mkfifo pipe; $APP >pipe & up cat pipe
                 mkfifo pipe; cat pipe & exec $APP >pipe
+                THROUGH_SOCKET=1 exec $MASTER drops $APP
+                THROUGH_SOCKET=1 LAST_BYTES=500000 exec $MASTER drops $APP
+                LAST_BYTES=10000 LAST_WRITES=100 exec $MASTER drops sh -c '$APP | tee log'
+                exec bash -c 'for _ in $(seq 99); do exec {n}</dev/null; done; exec 3<&0 4<&0 5<&0 6<&0 7<&0 8<&0 9<&0; exec $MASTER drops $APP'
+                """),
+
+        /** Only the kernel's count of signals tells these from those that pass nothing on. */
+        PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE(ofHours(1), """
+                SAVE_SECONDS=25 exec $MASTER deserts $APP
+                exec $MASTER deserts tini -s -- $APP
+                $MASTER deserts $APP; true
+                exec tini -s -g -- sh -c '$APP; true'
                 """),
 
         /** At one pipeful for each look, this would take five minutes. */
         A_LOUD_APP(ofSeconds(60), "mkfifo pipe; LAST_BYTES=4000000 LAST_WRITES=100 $APP >pipe & exec $HELPER <pipe"),
 
         /** These are lost under Docker too. */
-        GAPS(ofHours(1), String.join("\n", DESERTER, SIDECAR, SOCKET_READER));
+        GAPS(ofHours(1), String.join("\n", REPEATER, SIDECAR));
 
         final Duration timeout;
         final String text;
@@ -220,9 +233,8 @@ class TerminationTest {
         }
     }
 
-    private static final String DESERTER = "SAVE_SECONDS=25 exec $MASTER deserts $APP";
+    private static final String REPEATER = "exec $MASTER repeats $APP";
     private static final String SIDECAR = "sidecar $HELPER; await up; $MASTER waits $APP; true";
-    private static final String SOCKET_READER = "THROUGH_SOCKET=1 exec $MASTER drops $APP";
 
     /** By line. */
     private final Map<String, Integer> runs = new HashMap<>();
@@ -246,7 +258,13 @@ class TerminationTest {
         for (Table table : Arrays.stream(Table.values())
                 .sorted(Comparator.comparingLong(one -> one.timeout.toHours()))
                 .toList()) {
-            if (hasTools || table != Table.NPM_AND_INITS) {
+            boolean canRun = switch (table) {
+                case NPM_AND_INITS -> hasTools;
+                case PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE ->
+                    hasTools && System.getProperty("user.name").equals("root");
+                default -> true;
+            };
+            if (canRun) {
                 stop(table);
             }
         }
@@ -279,21 +297,14 @@ class TerminationTest {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/G410-kept-handler-gets-a-second-sigterm.md", withExceptions = Gap.class)
-    void anAppThatKeepsItsHandlerAndOutlivesAProgramThatPassedItOnGetsOneSignal() throws Exception {
-        mustSave(DESERTER);
+    void anAppWhoseOwnWrapperSignalsTwiceGetsOneSignal() throws Exception {
+        mustSave(REPEATER);
     }
 
     @Test
     @ExpectedToFail(value = "journal/bugs/G412-sidecar-stops-before-its-app.md", withExceptions = Gap.class)
     void aSidecarWithAHandlerLastsUntilItsAppIsAsked() throws Exception {
         mustSave(SIDECAR);
-    }
-
-    /** As one in Node does, whose pipes are socket pairs. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/G627-launcher-that-reads-its-app-dies-first.md", withExceptions = Gap.class)
-    void anAppSavesThoughTheLauncherThatReadsItFromASocketExitsAtOnce() throws Exception {
-        mustSave(SOCKET_READER);
     }
 
     static final class Gap extends AssertionError {
@@ -325,7 +336,7 @@ class TerminationTest {
 
     private boolean hasSaved(String line) throws Exception {
         Integer run = runs.get(line);
-        assumeTrue(run != null, "its tools are not installed");
+        assumeTrue(run != null, "it needs root, or tools that are not installed");
         eventually("it is gone: " + line, PATIENCE, () -> fixture.gone.containsKey(run));
         return Files.exists(folder.resolve("app" + run + "/saved"));
     }

@@ -57,14 +57,16 @@ def master(manner: str, *command: str) -> None:
     """Has a pipe to its worker, and at SIGTERM `forwards` it, `waits` or exits.
 
     One that `leaves` does not read the worker, and one that `drops` it does.
-    One that `deserts` it has passed the signal on.
+    One that `deserts` it has passed the signal on, and one that `repeats` has done so twice.
     """
 
     def stop(*_: object) -> None:
-        if manner == "deserts":
+        if manner in ("deserts", "repeats"):
             worker.terminate()
             while not Path("asked").exists():
                 time.sleep(0.1)
+        if manner == "repeats":
+            worker.terminate()
         if manner in ("leaves", "drops", "deserts"):
             os._exit(0)
         if manner == "forwards":
