@@ -64,7 +64,7 @@ public final class BoxCommand implements Callable<Integer> {
         CompletableFuture<Void> stop = Signals.stopRequested();
         var succession = new Succession(command, options.bucket);
         Predecessor predecessor = succession.predecessor();
-        HeapKeeper.start(Duration.ofSeconds(5));
+        HeapKeeper.start(Duration.ofSeconds(5), 0);
 
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);

@@ -51,7 +51,7 @@ public final class KeeperCommand implements Callable<Integer> {
         log.install(Clock.systemUTC());
         Installation.keepOwnCode();
         // Every object that passes through is garbage soon after it has been promoted.
-        HeapKeeper.start(Duration.ofMillis(250));
+        HeapKeeper.start(Duration.ofSeconds(1), 32 << 20);
         Events events = (_, message) -> LOG.log(Level.INFO, message);
         var pipe = new MessagePipe<FromKeeper>(0, 1);
         try (var client = new BucketClient(bucket.config(), events)) {

@@ -1,7 +1,6 @@
 package lamplighter.keeper;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -215,6 +214,7 @@ final class Loader {
     }
 
     private static long now() {
-        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000_000 + now.getNano();
     }
 }

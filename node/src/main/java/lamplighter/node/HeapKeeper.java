@@ -17,16 +17,20 @@ public final class HeapKeeper {
 
     private HeapKeeper() {}
 
-    /** For as long as the process runs, it looks once in each period. */
-    public static void start(Duration period) {
-        Thread.ofPlatform().name("heap-keeper").daemon().start(() -> run(period));
+    /**
+     * For as long as the process runs, it looks once in each period.
+     *
+     * @param burstBytes how much more garbage it leaves while the heap grows fast, since what it gave back would be taken again at once
+     */
+    public static void start(Duration period, long burstBytes) {
+        Thread.ofPlatform().name("heap-keeper").daemon().start(() -> run(period, burstBytes));
     }
 
-    private static void run(Duration period) {
+    private static void run(Duration period, long burstBytes) {
         try {
             long live = LIVE_AT_START_BYTES;
             while (true) {
-                awaitGarbage(live, period);
+                awaitGarbage(live, period, burstBytes);
                 System.gc();
                 live = used();
             }
@@ -35,12 +39,15 @@ public final class HeapKeeper {
         }
     }
 
-    private static void awaitGarbage(long live, Duration period) throws InterruptedException {
+    private static void awaitGarbage(long live, Duration period, long burstBytes) throws InterruptedException {
+        long before = live;
         for (long left = LONGEST_BETWEEN.dividedBy(period); left > 0; left--) {
             Thread.sleep(period);
-            if (used() > live + live / 2 + SLACK_BYTES) {
+            long used = used();
+            if (used > live + live / 2 + SLACK_BYTES + (used - before > SLACK_BYTES ? burstBytes : 0)) {
                 return;
             }
+            before = used;
         }
     }
 

@@ -1,6 +1,10 @@
 package lamplighter.keeper.bucket;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.bucket.Failure;
 
@@ -9,15 +13,23 @@ import lamplighter.protocol.kernel.bucket.Failure;
  * A volume bounds its own calls, so the queue holds a few dozen for each.
  *
  * <p>To its caller, a request that waits here looks stalled, and is sent again. So only one copy of a call may wait, and it is
- * dropped when an earlier copy is answered. Otherwise a long queue would feed itself. It is for one thread.
+ * dropped when an earlier copy is answered. Otherwise a long queue would feed itself. Short of CPU or bandwidth, all that is in flight
+ * looks stalled too. So a volume has only one call at a time in flight twice. It is for one thread.
  */
 final class TransferQueue {
     private static final Failure NEEDLESS =
             new Failure(Failure.Kind.UNAVAILABLE, "another copy of the call is ahead of it");
 
+    private record Call(Object volume, String subject) {}
+
     private record Waiting(Runnable send, Consumer<Failure> unsent) {}
 
     private final LinkedHashMap<Object, LinkedHashMap<String, Waiting>> volumes = new LinkedHashMap<>();
+    private final Multiset<Call> inFlight = HashMultiset.create();
+
+    /** For each volume, the unanswered call of which several copies are in flight. */
+    private final Map<Object, String> doubled = new HashMap<>();
+
     private int free;
 
     TransferQueue(int atOnce) {
@@ -34,6 +46,10 @@ final class TransferQueue {
             Object volume, String subject, Consumer<Consumer<R>> send, Consumer<R> reply, Consumer<Failure> unsent) {
         Consumer<R> done = result -> {
             free++;
+            int left = inFlight.remove(new Call(volume, subject), 1) - 1;
+            if (left < 2 || !(result instanceof Failure)) {
+                doubled.remove(volume, subject);
+            }
             reply.accept(result);
             if (!(result instanceof Failure)) {
                 dropCopy(volume, subject);
@@ -61,12 +77,22 @@ final class TransferQueue {
     private void sendMore() {
         while (free > 0 && !volumes.isEmpty()) {
             var first = volumes.pollFirstEntry();
-            Waiting next = first.getValue().pollFirstEntry().getValue();
+            var next = first.getValue().pollFirstEntry();
             if (!first.getValue().isEmpty()) {
                 volumes.putLast(first.getKey(), first.getValue());
             }
+            send(new Call(first.getKey(), next.getKey()), next.getValue());
+        }
+    }
+
+    private void send(Call call, Waiting copy) {
+        if (inFlight.contains(call)
+                && !doubled.computeIfAbsent(call.volume(), _ -> call.subject()).equals(call.subject())) {
+            copy.unsent().accept(NEEDLESS);
+        } else {
             free--;
-            next.send().run();
+            inFlight.add(call);
+            copy.send().run();
         }
     }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +89,9 @@ public final class Shelf implements AutoCloseable {
     /** A disk that is full or broken makes reads slow, and no more. */
     public void put(StoredObject object) {
         try (var scratch = Buffer.borrow()) {
-            DiskCache.makeFolder(folder);
+            if (!Files.isDirectory(folder)) {
+                DiskCache.makeFolder(folder);
+            }
             try (var file = FileChannel.open(folder.resolve(object.id().toString()), CREATE, WRITE)) {
                 byte[] bytes = object.bytes();
                 // Given the array itself, the JDK would keep a native copy for each thread.

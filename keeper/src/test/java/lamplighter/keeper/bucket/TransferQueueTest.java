@@ -12,7 +12,7 @@ import lamplighter.protocol.kernel.bucket.Failure;
 import org.junit.jupiter.api.Test;
 
 class TransferQueueTest {
-    private final TransferQueue queue = new TransferQueue(2);
+    private TransferQueue queue = new TransferQueue(2);
     private final List<String> sent = new ArrayList<>();
     private final Deque<Consumer<DeleteResult>> inFlight = new ArrayDeque<>();
     private final List<String> unsent = new ArrayList<>();
@@ -45,6 +45,20 @@ class TransferQueueTest {
         inFlight.remove().accept(new Failure(Failure.Kind.UNAVAILABLE, "500"));
 
         assertThat(sent).containsExactly("fails", "other", "fails");
+    }
+
+    @Test
+    void whenAllAreLateOnlyOneOfAVolumesCallsIsSentAgainUntilItIsAnswered() {
+        queue = new TransferQueue(32);
+        List.of("a1", "a2", "a1", "a2", "a1").forEach(subject -> add("a", subject));
+        List.of("b1", "b1").forEach(subject -> add("b", subject));
+        assertThat(sent).containsExactly("a1", "a2", "a1", "a1", "b1", "b1");
+        assertThat(unsent).containsExactly("a2");
+
+        inFlight.remove().accept(new DeleteResult.Deleted());
+        add("a", "a2");
+
+        assertThat(sent).endsWith("a2");
     }
 
     private void add(String volume, String subject) {

@@ -34,7 +34,10 @@ final class Contents {
     void write(RegularFile file, long offset, ByteBuffer data) {
         for (long at = offset; data.hasRemaining(); ) {
             if (freshUsed == Pack.MAX_BYTES) {
+                byte[] buffer = fresh; // A writer that has filled it will fill it again.
                 gather(freshLive > Pack.MAX_BYTES / 2);
+                System.arraycopy(fresh, 0, buffer, 0, freshUsed);
+                fresh = buffer;
             }
             int length = Math.min(data.remaining(), Pack.MAX_BYTES - freshUsed);
             replace(file, at, at + length, ExtentList.of(at, append(file, at, data, length)));

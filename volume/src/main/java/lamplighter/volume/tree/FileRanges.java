@@ -6,6 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Ranges of files that cover all that was added, and perhaps more: at a bound, each file's ranges become one. */
 final class FileRanges {
@@ -15,7 +16,29 @@ final class FileRanges {
     private final Map<RegularFile, RangeSet<Long>> ranges = new LinkedHashMap<>();
     private int gaps;
 
+    /** The latest run of adjoining ranges, which is not among the others yet. Most writes only make it longer. */
+    private @Nullable RegularFile runFile;
+
+    private long runFrom;
+    private long runTo;
+
     void add(RegularFile file, long from, long to) {
+        if (file != runFile || from != runTo) {
+            endRun();
+            runFile = file;
+            runFrom = from;
+        }
+        runTo = to;
+    }
+
+    private void endRun() {
+        if (runFile != null) {
+            insert(runFile, runFrom, runTo);
+            runFile = null;
+        }
+    }
+
+    private void insert(RegularFile file, long from, long to) {
         RangeSet<Long> its = ranges.computeIfAbsent(file, _ -> TreeRangeSet.create());
         gaps -= gapsIn(its);
         its.add(Range.closedOpen(from, to));
@@ -27,16 +50,19 @@ final class FileRanges {
     }
 
     void remove(RegularFile file) {
+        endRun();
         RangeSet<Long> its = ranges.remove(file);
         gaps -= its == null ? 0 : gapsIn(its);
     }
 
     Set<RegularFile> files() {
+        endRun();
         return ranges.keySet();
     }
 
     /** In order. */
     Set<Range<Long>> of(RegularFile file) {
+        endRun();
         RangeSet<Long> its = ranges.get(file);
         return its == null ? Set.of() : its.asRanges();
     }
