@@ -14,6 +14,7 @@ import lamplighter.protocol.warden.detection.BeatCollector;
 import lamplighter.protocol.warden.detection.BeatScanner;
 import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.ProgressReport;
+import lamplighter.protocol.warden.detection.ReadsAhead;
 import lamplighter.protocol.warden.detection.Sealer;
 import lamplighter.protocol.warden.detection.Takeover;
 import lamplighter.protocol.warden.placement.Wardens;
@@ -34,6 +35,8 @@ final class WardenLoop {
     private final Debouncer review;
     private final BeatScanner scanner;
     private final Sealer sealer;
+    private final ReadsAhead readsAhead;
+    private final Deference deference;
     private final RosterWriter writer;
     private int rank;
     private @Nullable LocalTick listedAt;
@@ -59,6 +62,8 @@ final class WardenLoop {
         review = new Debouncer(context, GATHER, this::review);
         scanner = new BeatScanner(context, follower, table, this::actingRank, this::wroteTheMark, this::reviewSoon);
         sealer = new Sealer(context, follower, table, scanner, withdrawals);
+        readsAhead = new ReadsAhead(context, follower, table, scanner);
+        deference = new Deference(context, follower.roster());
         writer = new RosterWriter(
                 scope, follower, table, scanner, withdrawals, announcer, mover, takeover::isMember, this::reviewSoon);
         context.scheduler().execute(this::list);
@@ -77,7 +82,7 @@ final class WardenLoop {
     /** @param early whether it is a first warning, at which the listing may not show the box's last beat yet */
     void reported(String box, String edge, boolean early) {
         table.reportedSilent(box, edge);
-        sealer.readAhead(box, early);
+        readsAhead.reported(box, early);
         reviewSoon();
     }
 
@@ -125,7 +130,9 @@ final class WardenLoop {
         table.rosterRead();
         rank = Math.min(rank, takeover.rankAmongTheLiving()); // Witnesses miss a warden between two listings.
         Timings timings = follower.roster().timings();
-        LocalTick next = sealer.review(timings.grace(), timings.takeoverDelay(actingRank()));
+        Duration deferFor = deference.of(actingRank(), follower.roster());
+        readsAhead.review(deferFor);
+        LocalTick next = sealer.review(timings.grace(), deferFor);
         alarm.cancel();
         alarm = next == null ? Scheduler.Timer.NONE : context.at(next, this::reviewSoon);
 

@@ -17,6 +17,7 @@ import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterFollower;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ public final class BeatScanner {
 
     /** Of that rate, for a warden that did not write the mark. It mostly repeats the work of the one that did. */
     private static final double BACKUPS_SHARE = 0.2;
+
+    /** Of the budget: its margin, and what the dead have stopped asking for. */
+    private static final double SHARE_BESIDE_HEIRS = 0.25;
 
     private final Context context;
     private final RosterFollower follower;
@@ -155,8 +159,15 @@ public final class BeatScanner {
         boolean slow = context.bucketHealth().isSlow();
         return busy.size() < Math.ceilDiv(slow ? MOST_SLOW_CALLS : MOST_CALLS, sharers)
                 && !isBusyWith(observed)
-                && (!slow || pacer.takeTurn(slowRate(sharers)))
+                && (slow ? pacer.takeTurn(slowRate(sharers)) : hasTurnBesideHeirs())
                 && busy.add(observed.box);
+    }
+
+    /** While there are standbys, the spare rate is theirs. */
+    private boolean hasTurnBesideHeirs() {
+        Roster roster = follower.roster();
+        return roster.standbys() == null
+                || pacer.takeTurn(SHARE_BESIDE_HEIRS * roster.settings().budget());
     }
 
     private double slowRate(int sharers) {

@@ -79,17 +79,6 @@ public final class Sealer {
         return next;
     }
 
-    /**
-     * A witness has news of the box, so its beat is read now, and the seal is one call.
-     *
-     * @param again whether to read it even if the version last listed has been read
-     */
-    public void readAhead(String box, boolean again) {
-        if (table.member(box) != null && (again || !table.of(box).isRead())) {
-            scanner.read(table.of(box));
-        }
-    }
-
     /** A strained bucket's deadlines have no room for turns. */
     private void bookEndOfRide(ObservedBeat observed, BeatAge age, @Nullable Member member) {
         Beat beat = observed.isRead() ? observed.beat() : null;
