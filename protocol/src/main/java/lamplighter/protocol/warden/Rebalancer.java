@@ -78,7 +78,7 @@ final class Rebalancer {
                 && fitness.fit().stream().noneMatch(member -> member.state() == BoxState.UNWELL);
         boolean askedFor = balancer.isAskedFor(roster, fitness);
         if (askedFor || roster.settings().rebalance()) {
-            balancer.awaited(roster).forEach(reader::watch);
+            balancer.awaited(roster).forEach(member -> reader.watch(member, roster));
         }
         if (!forBalance && !askedFor) {
             return new int[0];

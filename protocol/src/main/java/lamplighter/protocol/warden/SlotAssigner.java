@@ -66,6 +66,7 @@ final class SlotAssigner {
 
     /** Takes each new epoch, with the last one taken, and such of the changes between them as are known. */
     void follow(Roster before, Roster roster, List<Change> changes) {
+        reader.follow(before, roster);
         rebalancer.follow(before, roster, changes);
         unwell.follow(roster, context.now());
         lastJoin = roster.admissions() == admissions ? lastJoin : context.now();

@@ -22,17 +22,40 @@ public final class LoadReader {
     /** A beat that has been replaced since is still good for a move if it was read within this time. */
     private static final Duration FRESH_FOR = Duration.ofSeconds(3);
 
+    /** Its claim, and what its apps ask for as they start. */
+    private static final int REQUESTS_PER_ORPHAN = 2;
+
+    /** The work that one death leaves takes less. */
+    private static final Duration BRIEF = Duration.ofMillis(100);
+
     private final Context context;
     private final BeatTable table;
     private final BeatScanner scanner;
     private final Loads loads;
     private LocalTick readUntil = LocalTick.LONG_AGO;
+    private LocalTick claimedBy = LocalTick.LONG_AGO;
 
     public LoadReader(Context context, BeatTable table, BeatScanner scanner, Loads loads) {
         this.context = context;
         this.table = table;
         this.scanner = scanner;
         this.loads = loads;
+    }
+
+    /** Takes each new epoch, with the last one taken. */
+    public void follow(Roster before, Roster roster) {
+        long orphans = roster.movesSince(before).stream()
+                .filter(move -> roster.member(move.from()) == null)
+                .count();
+        long requests = roster.standbysSince(before).count() + REQUESTS_PER_ORPHAN * orphans;
+        claimedBy = claimedBy
+                .orLater(context.now())
+                .plus(Spans.ofSeconds(requests / roster.timings().spareRate()));
+    }
+
+    /** Whether heirs need all the spare requests. Their loads are changing too fast to be worth a read in any case. */
+    private boolean areHeirsBusy() {
+        return context.now().plus(BRIEF).isBefore(claimedBy);
     }
 
     /** Takes up whatever has been read or listed. */
@@ -58,9 +81,7 @@ public final class LoadReader {
     /** For the leading warden. Boxes that wait for it go first, and then those that were read longest ago. */
     public void readChanged(Roster roster) {
         LocalTick now = context.now();
-        Duration each = Spans.ofSeconds(1 / (SHARE_OF_SPARE * roster.timings().spareRate()));
-        boolean strained = context.bucketHealth().strained(now);
-        readUntil = readUntil.orLater(now.minus(Duration.ofSeconds(1)));
+        boolean strained = context.bucketHealth().strained(now) || areHeirsBusy();
         List<ObservedBeat> due = roster.members().stream()
                 .map(member -> table.of(member.box()))
                 .filter(observed -> observed.hasNewLoad()
@@ -69,9 +90,15 @@ public final class LoadReader {
                 .sorted(Comparator.comparing((ObservedBeat observed) -> !LoadNews.isUrgent(observed.news))
                         .thenComparing(observed -> observed.read == null ? LocalTick.LONG_AGO : observed.read.at()))
                 .toList();
-        for (int i = 0; i < due.size() && readUntil.isBefore(now); i++) {
-            scanner.read(due.get(i));
-            readUntil = readUntil.plus(each);
+        due.forEach(observed -> readInTurn(observed, roster));
+    }
+
+    private void readInTurn(ObservedBeat observed, Roster roster) {
+        readUntil = readUntil.orLater(context.now().minus(Duration.ofSeconds(1)));
+        if (readUntil.isBefore(context.now())) {
+            scanner.read(observed);
+            readUntil = readUntil.plus(
+                    Spans.ofSeconds(1 / (SHARE_OF_SPARE * roster.timings().spareRate())));
         }
     }
 
@@ -86,11 +113,11 @@ public final class LoadReader {
         return false;
     }
 
-    /** Reads the member's latest beat, unless that has been done. */
-    public void watch(Member member) {
+    /** Reads the member's latest beat, unless that has been done or there is no turn for it. */
+    public void watch(Member member, Roster roster) {
         ObservedBeat observed = table.of(member.box());
-        if (!observed.isRead()) {
-            scanner.read(observed);
+        if (!observed.isRead() && !scanner.isBusyWith(observed) && !areHeirsBusy()) {
+            readInTurn(observed, roster);
         }
     }
 }
