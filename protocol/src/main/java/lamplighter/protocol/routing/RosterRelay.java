@@ -1,10 +1,14 @@
 package lamplighter.protocol.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.roster.Receipt;
@@ -21,16 +25,22 @@ import org.jspecify.annotations.Nullable;
 final class RosterRelay {
     private record Newest(Receipt.Revision signed, RosterUpdate update) {}
 
+    /** A read can show a write before its writer has the reply. An operator's write has no receipt. */
+    private static final Duration RECEIPT_FOLLOWS_WITHIN = Duration.ofMillis(150);
+
+    private final Context context;
     private final RosterFollower follower;
     private final BoxSessions sessions;
     private final SeenVersions seen;
 
-    /** The members that asked about an epoch which the edge had read before its receipt came. */
-    private final Set<BoxSession> askedTooSoon = new LinkedHashSet<>();
+    /** From members that asked about an epoch which the edge had read before its receipt came. */
+    private final Map<BoxSession, ToEdge.RosterQuery> askedTooSoon = new LinkedHashMap<>();
 
+    private Scheduler.Timer patience = Scheduler.Timer.NONE;
     private @Nullable Newest newest;
 
-    RosterRelay(RosterFollower follower, BoxSessions sessions, SeenVersions seen) {
+    RosterRelay(Context context, RosterFollower follower, BoxSessions sessions, SeenVersions seen) {
+        this.context = context;
         this.seen = seen;
         this.follower = follower;
         this.sessions = sessions;
@@ -50,11 +60,30 @@ final class RosterRelay {
                 sessions.tell(List.of(to), new ToBox.FromMember(from.member.number(), note));
             case ToEdge.RosterQuery query -> {
                 if (!query.withMark() && (newest == null || newest.signed.epoch() < head.epoch())) {
-                    askedTooSoon.add(from);
+                    hold(from, query);
+                } else {
+                    reply(from, query);
                 }
-                from.send(new ToBox.RosterAnswer(query.serial(), answer(query, head)));
             }
         }
+    }
+
+    /** An empty answer sends its box to the bucket, and in a mass failover every box asks at once. */
+    private void hold(BoxSession from, ToEdge.RosterQuery query) {
+        if (askedTooSoon.isEmpty()) {
+            patience = context.after(RECEIPT_FOLLOWS_WITHIN, this::replyToHeld);
+        }
+        askedTooSoon.put(from, query);
+    }
+
+    private void replyToHeld() {
+        patience.cancel();
+        askedTooSoon.forEach(this::reply);
+        askedTooSoon.clear();
+    }
+
+    private void reply(BoxSession to, ToEdge.RosterQuery query) {
+        to.send(new ToBox.RosterAnswer(query.serial(), answer(query, requireNonNull(follower.head()))));
     }
 
     private void tellHeirs(Receipt.Seals seals, Signed receipt) {
@@ -72,8 +101,9 @@ final class RosterRelay {
         }
         follower.accept(update, _ -> true);
         follower.reach(signed.epoch(), () -> {});
-        askedTooSoon.forEach(BoxSession::hintSoon);
-        askedTooSoon.clear();
+        if (signed.epoch() >= follower.roster().epoch()) {
+            replyToHeld();
+        }
     }
 
     private @Nullable RosterUpdate answer(ToEdge.RosterQuery query, RosterHead head) {
