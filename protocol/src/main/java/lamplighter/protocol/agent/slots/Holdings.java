@@ -344,6 +344,8 @@ public final class Holdings {
                     .count();
             budget.ownPart(
                     claims.values().stream().mapToInt(Claim::requestsLeft).sum(), releases);
+            budget.standingBy(claims.size(), (int)
+                    follower.roster().standbysSince(Roster.EMPTY).count());
         }
     }
 

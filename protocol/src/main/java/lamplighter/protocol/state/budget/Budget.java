@@ -40,6 +40,9 @@ public final class Budget {
     /** Of the budget, while seals go first. It is half of the least that claims get in a brown-out. */
     private static final double LEFT_TO_SEALS = 0.025;
 
+    /** In requests for each standby: its claim, and a read if it has yet to make that. */
+    private static final int FAILOVER_LASTS = 2;
+
     private static final double CATCHING_UP = 2;
     private static final double MOST_CATCHING_UP = 8;
     private static final Duration WORTH_LONGER_LEASES = Duration.ofSeconds(3);
@@ -48,6 +51,7 @@ public final class Budget {
     private final BucketHealth health;
     private final Supplier<Timings> timings;
     private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
+    private final FailoverShare failover = new FailoverShare();
     private double claimShare;
     private double releaseShare;
     private double fleetBacklog;
@@ -118,6 +122,11 @@ public final class Budget {
         lane(Priority.RELEASE).stagger();
     }
 
+    /** The stored roster has that many standbys, and this box that many claims. */
+    public void standingBy(int claims, int standbys) {
+        failover.follow(claims, standbys, timeFor(standbys).multipliedBy(FAILOVER_LASTS), context.now());
+    }
+
     /** About how long the fleet's moves will still take. */
     public Duration fleetNeeds() {
         return timeFor(fleetBacklog());
@@ -144,11 +153,17 @@ public final class Budget {
 
     private double rate(Priority priority) {
         return switch (priority) {
-            case CLAIM -> spareRate() * Math.max(claimShare, fairShare()) * catchingUp();
+            case CLAIM -> spareRate() * Math.min(mostForClaims(), Math.max(claimShare, fairShare()) * catchingUp());
             case RELEASE -> spareRate() * Math.max(releaseShare, fairShare() / 3); // The claim costs twice as much.
             case COMMIT, HOUSEKEEPING ->
                 Math.min(MOST_BORROWED * spareRate(), health.borrowing().rate(context.now()));
         };
+    }
+
+    /** The deadlines of a brown-out count on boxes that catch up. */
+    private double mostForClaims() {
+        double share = failover.at(context.now());
+        return health.isSlow() || share == 1 ? Double.MAX_VALUE : Math.max(share, fairShare());
     }
 
     /**
