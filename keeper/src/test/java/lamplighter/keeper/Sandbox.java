@@ -58,8 +58,13 @@ final class Sandbox implements AutoCloseable {
         ids = new Ids(firstId, 65536);
         Files.setAttribute(home, "unix:uid", firstId);
         Files.setAttribute(home, "unix:gid", firstId);
-        for (String script :
-                List.of("random_calls.py", "bank.py", "without_sync.py", "overtaking.py", "shared_page.py")) {
+        for (String script : List.of(
+                "random_calls.py",
+                "bank.py",
+                "without_sync.py",
+                "overtaking.py",
+                "cached_queries.py",
+                "shared_page.py")) {
             try (var source = Sandbox.class.getResourceAsStream(script)) {
                 Files.copy(source, home.resolve(script));
             }

@@ -7,34 +7,65 @@ import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.volume.tree.Quota;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app reads only what the keeper has taken, and whatever the keeper has taken stays. */
 class UnfinishedWritesTest extends WithMachine {
+    private static final String DATABASE = "SQLite format 3";
+
     @Test
     void noReaderSeesAWriteThatTheCountersDoNotShow() throws IOException {
-        readDuringAWrite("text");
+        readDuringAWrite("text", "O_RDONLY", "reader");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "O_RDONLY, reader",
+        "O_RDONLY, writer",
+        "O_RDONLY|O_NOFOLLOW, reader",
+        "O_RDONLY|O_NOFOLLOW, writer",
+        "O_RDWR, reader",
+        "O_RDWR, writer"
+    })
+    void norDoesOneThatReadsADatabaseWithoutItsLocks(String flags, String first) throws IOException {
+        readDuringAWrite(DATABASE, flags, first);
     }
 
     @Test
     @ExpectedToFail(value = "journal/bugs/unlocked-read-of-a-database.md", withExceptions = AssertionError.class)
-    void norDoesOneThatReadsADatabaseWithoutItsLocks() throws IOException {
-        readDuringAWrite("SQLite format 3");
+    void norDoesOneThatOpensItJustAsSqlitesWritersDo() throws IOException {
+        readDuringAWrite(DATABASE, "O_RDWR|O_NOFOLLOW", "writer");
     }
 
-    private void readDuringAWrite(String header) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"wal", "delete"})
+    void sqliteReadsWithoutTheKeeper(String journal) throws IOException {
         TestVolume volume = machine.open("shop").mount();
-        Sandbox.Script app = volume.start("python3 ~/overtaking.py '" + header + "'");
+        Sandbox.Script app = volume.start("python3 ~/cached_queries.py " + journal);
+        whilePaused(volume, app, "answered", () -> {});
+    }
+
+    private void readDuringAWrite(String header, String flags, String first) throws IOException {
+        TestVolume volume = machine.open("shop").mount();
+        Sandbox.Script app = volume.start("python3 ~/overtaking.py '%s' '%s' %s".formatted(header, flags, first));
+        whilePaused(volume, app, "waiting", () -> {
+            assertThat(volume.counters().written()).isEqualTo(volume.counters().saved());
+            assertThat(app.printed()).doesNotContain("saw new");
+        });
+    }
+
+    private void whilePaused(TestVolume volume, Sandbox.Script app, String awaited, Runnable check) throws IOException {
         Machine.await("it is ready", () -> app.printed().contains("ready"));
         volume.gate();
         var resume = new CompletableFuture<Void>();
         try {
             volume.pauseUntil(resume);
             Files.createFile(machine.sandbox.home.resolve("paused"));
-            Machine.await("it has tried to read", () -> app.printed().contains("waiting"));
-
-            assertThat(volume.counters().written()).isEqualTo(volume.counters().saved());
-            assertThat(app.printed()).doesNotContain("saw new");
+            Machine.await("it has tried to read", () -> app.printed().contains(awaited));
+            check.run();
         } finally {
             resume.complete(null);
         }

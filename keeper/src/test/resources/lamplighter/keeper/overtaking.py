@@ -1,6 +1,6 @@
 """Overwrites cached bytes once the keeper is paused, and prints what a reader with no lock sees meanwhile.
 
-The file begins with the argument.
+The arguments are what the file begins with, the flags with which the reader opens it, and who opens it first. The writer opens it as SQLite does.
 """
 
 import os
@@ -11,7 +11,9 @@ from pathlib import Path
 
 home = Path.home()
 Path("file").write_bytes(sys.argv[1].encode().ljust(100, b"\0") + b"old" + bytes(5000))
-reader, writer = os.open("file", os.O_RDONLY), os.open("file", os.O_RDWR)
+flags = {"reader": sum(getattr(os, name) for name in sys.argv[2].split("|")), "writer": os.O_RDWR | os.O_NOFOLLOW}
+opened = {who: os.open("file", flags[who]) for who in sorted(flags, key=lambda who: who != sys.argv[3])}
+reader, writer = opened["reader"], opened["writer"]
 os.pread(reader, 3, 100)
 os.pwrite(writer, b"old", 100)
 os.pread(reader, 3, 100)

@@ -57,6 +57,7 @@ public enum SystemCall {
 
     public static final int AT_FDCWD = -100;
     public static final int O_CLOEXEC = 0x80000;
+    public static final int O_NOFOLLOW = isArm() ? 0x8000 : 0x20000;
     public static final short AF_UNIX = 1;
     public static final int SOCK_DGRAM = 2;
     public static final int SOL_SOCKET = 1;
@@ -74,7 +75,11 @@ public enum SystemCall {
     private final long number;
 
     SystemCall(int onX86, int onArm) {
-        number = System.getProperty("os.arch").equals("aarch64") ? onArm : onX86;
+        number = isArm() ? onArm : onX86;
+    }
+
+    private static boolean isArm() {
+        return System.getProperty("os.arch").equals("aarch64");
     }
 
     /** The kernel refused. The message names the call and the reason. */

@@ -137,7 +137,7 @@ final class Requests {
             case RENAME -> rename(in, BODY + 8, 0);
             case RENAME2 -> rename(in, BODY + 16, in.getInt(BODY + 8));
             case OPEN -> opens.open(file(in), in.getInt(BODY), out);
-            case RELEASE -> opens.release(file(in), in.getInt(BODY + 8));
+            case RELEASE -> opens.release(file(in), in.getLong(BODY), in.getInt(BODY + 8));
             case WRITE -> out.putInt(write(in)).putInt(0);
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
             case STATFS -> replies.statistics(out);

@@ -18,6 +18,11 @@ public final class RegularFile extends Inode {
         return isDatabase || isBesideDatabase("-wal") || isBesideDatabase("-shm") || isBesideDatabase("-journal");
     }
 
+    /** Whether it is a database with a write-ahead log beside it. */
+    public boolean hasWal() {
+        return isDatabase && entry != null && entry.folder.child(entry.name + "-wal") != null;
+    }
+
     /** Whether its name is that of a database in its folder, and then that suffix. */
     boolean isBesideDatabase(String suffix) {
         return entry != null
