@@ -1,95 +1,119 @@
 /*
- * The sweeps for a deleted app never reach the volume of an app that has been restored.
+ * A sweep deletes no volume that an app uses, and none that a restore has only left out.
  *
- * An app is deleted, and restored alone or with the whole fleet, in any order. The deleter, the sweepers and their deletes may each pause
- * for any time. Volumes and notes are bits, and each new one has a bit of its own.
+ * An app is deleted, comes back alone or with the whole fleet, and is dropped by the restore of a backup that lacks it. Its name plays no part,
+ * since sweeps go by the id. Deleters and sweepers pause between any two calls, for any time, and a note may go at
+ * any moment. Volumes are numbered as they are made, and a set of them is a bit mask.
  *
  * testing/models/check sets the size:
  *   CHANGES  how many deletions and restores there are in all
  */
 
-byte stored = 1, doomed, inUse = 1, fresh = 2;
+#define bit(n) (1 << (n))
+#define NONE   255
+
+byte tag[CHANGES + 1];          /* of each volume's head */
+byte made = 1, inUse;
+byte buried;                    /* the heads that are tombstones, or gone */
+byte doomed;                    /* the volumes whose objects may be deleted at any later time */
+byte unwanted;                  /* those that were there at a deletion, and have not been taken back */
 bool isLive = true, isHalted;
-byte changes, notes, notesOwed;
+byte floor, changes;
+byte notes, notesOwed;          /* a bit for each floor */
 
 inline check() {
-    assert(!isLive || isHalted || (inUse & doomed) == 0)
+    assert((doomed & ~unwanted) == 0);
+    assert(!isLive || inUse == NONE || !(doomed & bit(inUse)))
 }
 
-inline makeAnother() {
-    inUse = fresh; stored = stored | fresh; fresh = fresh << 1
-}
-
-#ifndef WITHOUT_A_NEW_VOLUME_AFTER_A_NOTE
-#define MAY_REUSE (!sawNote)
-#else
-#define MAY_REUSE true
+/* The app is live, or the fleet halted, from before this until after it. */
+inline takeAVolume() {
+    if
+    :: d_step {
+#ifndef WITHOUT_PASSING_OVER_A_TOMBSTONE
+        !(buried & bit(made - 1)) ->
 #endif
+        printf("it takes volume %d back\n", made - 1);
+#ifndef WITHOUT_TAKING_BACK_BY_A_WRITE
+        tag[made - 1]++;
+#endif
+        inUse = made - 1; unwanted = unwanted & ~bit(inUse); check()
+    }
+    :: d_step { printf("it makes volume %d\n", made); inUse = made; made++ }
+    fi
+}
 
 active proctype Operator() {
-    bool sawNote;
 end:
     do
-    :: atomic { isLive && changes < CHANGES -> printf("the app is deleted\n"); notes = notes | 1 << changes; changes++; isLive = false }
-    :: atomic { isLive && changes < CHANGES -> printf("a deletion stalls before its note\n"); notesOwed = notesOwed | 1 << changes; changes++ }
-    :: atomic { changes < CHANGES -> changes++ };
+    :: d_step {
+        isLive && changes < CHANGES ->
+        printf("the app is deleted, and a note is sent\n");
+        changes++; notesOwed = notesOwed | bit(floor); isLive = false; inUse = NONE; unwanted = bit(made) - 1
+    }
+    :: d_step { !isLive && changes < CHANGES -> printf("the app's row is made again\n"); changes++; isLive = true };
+        takeAVolume()
+    :: d_step { changes < CHANGES -> printf("the fleet is halted for a restore\n"); changes++; isHalted = true };
         if
-        :: atomic { printf("the fleet is halted for a restore\n"); isHalted = true }
-        :: atomic { !isLive -> printf("the app's row is made again\n"); isLive = true; inUse = 0 }
+        :: takeAVolume(); isLive = true
+        :: d_step { printf("the backup lacks the app\n"); isLive = false; inUse = NONE }
         fi;
-        sawNote = notes != 0;
-        atomic {
-            if
-            :: MAY_REUSE && stored ->
-                printf("the restore writes to a volume that is there\n");
-                inUse = stored & -stored
-            :: else -> printf("the restore makes a volume\n"); makeAnother()
-            fi
-        };
-        isLive = true;
-        atomic { isHalted = false; sawNote = false; check() }
+        d_step { printf("the fleet runs again\n"); isHalted = false; floor++ }
     od
 }
 
-active proctype StalledDeleter() {
+active proctype Notes() {
 end:
     do
-    :: atomic { notesOwed -> printf("a late note lands\n"); notes = notes | notesOwed; notesOwed = 0 }
+    :: d_step { notesOwed -> printf("a note lands\n"); notes = notes | notesOwed; notesOwed = 0 }
+    :: d_step { notes -> printf("a note goes\n"); notes = notes & (notes - 1) }
     od
 }
 
-#ifndef WITHOUT_KEEPING_A_NOTE_FOR_OLD_VOLUMES
-#define IS_SETTLED (mayDelete || (listed & ~inUse) == 0)
-#else
-#define IS_SETTLED true
-#endif
-
-active [2] proctype Sweeper() {
-    byte note, listed;
-    bool mayDelete;
-end:
-    do
-    :: atomic { notes -> note = notes & -notes };
-#ifndef WITHOUT_LISTING_BEFORE_THE_CATALOG
-        listed = stored;
-#endif
 #ifndef WITHOUT_A_RUNNING_FLEET
-        !isHalted;
+#define RUNS (!isHalted)
+#else
+#define RUNS true
 #endif
-        mayDelete = !isLive;
-#ifdef WITHOUT_LISTING_BEFORE_THE_CATALOG
-        listed = stored;
+
+#ifndef WITHOUT_THE_NOTES_FLOOR
+#define IS_OF_THIS_FLEET (note == bit(floor))
+#else
+#define IS_OF_THIS_FLEET true
 #endif
-        atomic {
+
+#ifndef WITHOUT_A_CONDITIONAL_TOMBSTONE
+#define IS_AS_READ (tag[volume] == read)
+#else
+#define IS_AS_READ true
+#endif
+
+#define READ_THE_HEAD    atomic { select(volume : 0 .. made - 1); read = tag[volume]; printf("a sweep reads head %d\n", volume) }
+#define READ_THE_CATALOG d_step { printf("it reads the catalog\n"); may = may && !isLive }
+#define READ_THE_ROSTER  d_step { printf("it reads the roster\n"); may = may && RUNS && IS_OF_THIS_FLEET }
+
+/* One will do, since it can repeat, and all that another could do to it is to bury a head first. */
+active proctype Sweeper() {
+    byte note, volume, read;
+    bool may;
+end:
+    do
+    :: atomic { notes -> if :: note = notes & -notes :: notes & (notes - 1) -> note = notes & (notes - 1); note = note & -note fi; may = true };
+#if defined(WITHOUT_THE_HEAD_BEFORE_THE_CATALOG)
+        READ_THE_CATALOG; READ_THE_HEAD; READ_THE_ROSTER;
+#elif defined(WITHOUT_THE_ROSTER_AFTER_THE_CATALOG)
+        READ_THE_HEAD; READ_THE_ROSTER; READ_THE_CATALOG;
+#else
+        READ_THE_HEAD; READ_THE_CATALOG; READ_THE_ROSTER;
+#endif
+        d_step {
             if
-            :: mayDelete -> printf("a sweep deletes %d\n", listed); doomed = doomed | listed; stored = stored & ~listed; check()
+            :: may && IS_AS_READ ->
+                printf("its tombstone lands on volume %d\n", volume);
+                buried = buried | bit(volume); doomed = doomed | bit(volume); check()
             :: else
             fi;
-            if
-            :: IS_SETTLED -> printf("the note goes\n"); notes = notes & ~note
-            :: true
-            fi;
-            note = 0; listed = 0; mayDelete = false
+            note = 0; volume = 0; read = 0; may = false
         }
     od
 }

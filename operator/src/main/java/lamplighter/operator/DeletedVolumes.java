@@ -8,9 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,37 +18,37 @@ import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
-import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Range;
-import lamplighter.volume.VolumeId;
+import lamplighter.volume.Tombstone;
 import lamplighter.volume.VolumeStore;
 
 /**
  * Deletes the volumes of deleted apps. A note is stored before the app's record is dropped, and stays until a sweep long afterwards, so any
  * edge finishes what a command began, and finds the puts that landed late.
  *
- * <p>A sweep lists the app's volumes, and deletes them only if a roster and a catalog that it reads <em>afterwards</em> show a running fleet
- * without that app. A restore never writes to a volume of an app that has a note, but makes another. So a sweep may pause anywhere.
+ * <p>A sweep reads a volume's head, then a catalog without its app, and then a roster that shows the same running fleet as at the deletion.
+ * Only then does it lay a {@link Tombstone} over that head. Whoever brings the app back first adds its row or halts the fleet, and then
+ * rewrites the head. So a sweep may pause anywhere, and a note may come or go at any time.
  */
 public final class DeletedVolumes {
-    /** No volume's id has a dot. */
-    private static final String NOTES = AppVolume.KEYS + ".deleted/";
-
-    /** No put that is on its way, and no box that has yet to hear of the deletion, takes as long. */
-    private static final Duration LAST_SWEEP_AFTER = Duration.ofHours(1);
+    private static final String NOTES = AppVolume.DELETIONS;
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMinutes(1);
     private static final int APPS_AT_ONCE = 4;
 
-    /** @param buckets where its volumes may be, besides the cluster's own */
-    record Note(AppRef app, List<String> buckets) {}
+    /**
+     * @param ids how the ids of the volumes begin
+     * @param buckets where they may be, besides the cluster's own
+     * @param floor the roster's. After a restore or a recovery, an app may be missing for another reason.
+     */
+    record Note(AppId app, String ids, List<String> buckets, long floor) {}
 
     private record Stored(String key, Duration age) {
         boolean isOld() {
-            return age.compareTo(LAST_SWEEP_AFTER) >= 0;
+            return age.compareTo(AppVolume.DELETION_NOTED_FOR) >= 0;
         }
     }
 
@@ -66,47 +63,54 @@ public final class DeletedVolumes {
 
     /** Before each attempt to drop the state of an app that is being deleted. An owner that makes a volume meanwhile defeats that attempt. */
     static CompletableFuture<Void> note(Session session, AppRow app, int slot) {
-        return session.slots()
-                .find(slot)
-                .thenCompose(stored -> stored.isEmpty()
-                        ? completedFuture(SavedState.LOST)
-                        : session.slots().stateOf(app.id(), stored.get().binding()))
-                .thenCompose(state -> {
-                    AppVolume volume = state.versions().volume();
-                    if (volume == null && !state.hasLoss()) {
-                        return Futures.done();
-                    }
-                    // A volume that was lost, and replaced, may lie in an earlier bucket.
-                    return session.roster()
-                            .thenCompose(roster -> write(
-                                    session,
-                                    app,
-                                    Stream.concat(
-                                                    Stream.ofNullable(volume)
-                                                            .map(AppVolume::bucket)
-                                                            .filter(Objects::nonNull),
-                                                    roster.settings().volumeBuckets().stream())
-                                            .distinct()
-                                            .toList()));
-                });
+        // The roster first, so that the floor is no later than the state.
+        return session.roster()
+                .thenCompose(roster -> session.slots()
+                        .find(slot)
+                        .thenCompose(stored -> stored.isEmpty()
+                                ? completedFuture(SavedState.LOST)
+                                : session.slots().stateOf(app.id(), stored.get().binding()))
+                        .thenCompose(state -> {
+                            AppVolume volume = state.versions().volume();
+                            if (volume == null && !state.hasLoss()) {
+                                return Futures.done();
+                            }
+                            // A volume that was lost, and replaced, may lie in an earlier bucket.
+                            List<String> buckets = Stream.concat(
+                                            Stream.ofNullable(volume == null ? null : volume.bucket()),
+                                            roster.settings().volumeBuckets().stream())
+                                    .distinct()
+                                    .toList();
+                            return write(
+                                    session.context(),
+                                    notesOf(app.id()) + app.version(),
+                                    new Note(app.id(), AppVolume.idPrefix(app.id()), buckets, roster.floor()));
+                        }));
     }
 
-    private static CompletableFuture<Void> write(Session session, AppRow app, List<String> buckets) {
-        String key = notesOf(app.id()) + app.version();
-        return Futures.write(session.context(), new Write(key, null, Json.encode(new Note(app.ref(), buckets))))
-                .thenRun(() -> {});
+    /** For one volume that has no app. */
+    public static CompletableFuture<Void> note(Session session, StoredVolumes.Listed orphan, long floor) {
+        AppVolume volume = orphan.volume();
+        List<String> buckets = Stream.ofNullable(volume.bucket()).toList();
+        return write(
+                session.context(),
+                NOTES + volume.id() + "-" + floor,
+                new Note(orphan.app(), volume.id() + "/", buckets, floor));
     }
 
-    /**
-     * The apps whose present volumes a sweep may yet delete.
-     *
-     * @param ids how the ids of the volumes in question begin
-     */
-    static CompletableFuture<Set<AppId>> noted(Context context, String ids) {
-        return Futures.list(context, NOTES + ids)
-                .thenApply(notes -> notes.entries().stream()
-                        .flatMap(note -> AppVolume.appOf(note.key().substring(NOTES.length())).stream())
-                        .collect(Collectors.toSet()));
+    private static CompletableFuture<Void> write(Context context, String key, Note note) {
+        return Futures.write(context, new Write(key, null, Json.encode(note))).thenRun(() -> {});
+    }
+
+    /** For a move. A note that is made later goes along with its maker's next call. */
+    public static CompletableFuture<Void> copyNotes(Context from, Context to) {
+        return Futures.list(from, NOTES)
+                .thenCompose(notes -> Fanout.each(
+                        notes.entries(),
+                        APPS_AT_ONCE,
+                        entry -> Futures.decoded(from, entry.key(), Note.class)
+                                .thenCompose(note -> note.map(found -> write(to, entry.key(), found))
+                                        .orElse(Futures.done()))));
     }
 
     /** For a command that has just deleted the app. It also makes a few last sweeps, since no edge may have the right to. */
@@ -167,75 +171,67 @@ public final class DeletedVolumes {
         return Session.once(
                 context,
                 session -> Futures.decoded(session.context(), stored.key(), Note.class)
-                        .thenCompose(note -> note.isEmpty() ? completedFuture(true) : sweep(session, note.get()))
+                        .thenCompose(note ->
+                                note.isEmpty() ? completedFuture(true) : sweep(session, note.get(), stored.isOld()))
                         .thenCompose(isSettled -> isSettled && stored.isOld()
                                 ? Futures.delete(session.context(), stored.key())
                                 : Futures.done()));
     }
 
-    /** Completes with whether the note may go. An app that has been restored keeps all that it has. */
-    private static CompletableFuture<Boolean> sweep(Session session, Note note) {
-        var found = new ArrayList<VolumeStore>();
-        List<Context> buckets = Stream.concat(
-                        Stream.of(session.context()),
-                        note.buckets().stream().map(bucket -> VolumeStore.inBucket(session.context(), bucket)))
-                .toList();
-        return Fanout.each(
-                        buckets,
+    /** Completes with whether the note may go. An app that has been restored keeps all that has no tombstone. */
+    private static CompletableFuture<Boolean> sweep(Session session, Note note, boolean isLast) {
+        var found = new ArrayList<Tombstone>();
+        boolean[] hasChanged = {false};
+        return StoredVolumes.list(session.context(), note.buckets(), note.ids(), true)
+                .thenCompose(listed -> Fanout.each(
+                        listed,
                         1,
-                        bucket -> Futures.list(
-                                        bucket,
-                                        AppVolume.KEYS
-                                                + AppVolume.idPrefix(note.app().id()))
-                                .thenAccept(listing -> listing.entries().stream()
-                                        .flatMap(entry -> VolumeId.ofKey(entry.key()).stream())
-                                        .distinct()
-                                        .forEach(id -> found.add(new VolumeStore(bucket, id)))))
-                .thenCompose(_ -> session.roster())
-                .thenCompose(_ -> found.isEmpty()
-                        ? byName(session, note.app())
-                        : byId(session, note.app().id()))
-                .thenCompose(living -> {
-                    if (living.isPresent()) {
-                        AppRow app = living.get();
-                        return app.isDeleting() ? completedFuture(false) : areAllInUse(session, app, found);
-                    }
-                    return Fanout.each(found, 1, volume -> {
-                                var deleted = new CompletableFuture<Void>();
-                                volume.delete(() -> deleted.complete(null));
-                                return deleted;
-                            })
-                            .thenApply(_ -> true);
-                });
+                        one -> Tombstone.over(VolumeStore.of(session.context(), one.volume()))
+                                .thenAccept(found::add)))
+                .thenCompose(_ -> found.stream().allMatch(Tombstone::wasLaid)
+                        ? completedFuture(Verdict.KEEP)
+                        : verdictOn(session, note))
+                .thenCompose(verdict -> Fanout.each(
+                                found.stream()
+                                        .filter(one -> one.wasLaid() || verdict == Verdict.DELETE)
+                                        .toList(),
+                                1,
+                                one -> one.bury().thenCompose(isBuried -> {
+                                    hasChanged[0] |= !isBuried;
+                                    // A tombstone of just now must still keep a first head from landing.
+                                    return isBuried && isLast && one.wasLaid() ? one.remove() : Futures.done();
+                                }))
+                        .thenCompose(_ -> hasChanged[0]
+                                ? sweep(session, note, isLast)
+                                : completedFuture(verdict == Verdict.KEEP)));
     }
 
-    /** A restore may have given the app another name. */
-    private static CompletableFuture<Optional<AppRow>> byId(Session session, AppId id) {
+    private enum Verdict {
+        DELETE,
+        KEEP,
+        WAIT
+    }
+
+    private static CompletableFuture<Verdict> verdictOn(Session session, Note note) {
+        return livingApps(session)
+                .thenCompose(apps -> session.roster().thenApply(roster -> {
+                    AppRow app = apps.get(note.app());
+                    if (roster.floor() != note.floor()) {
+                        return Verdict.KEEP;
+                    }
+                    return app == null ? Verdict.DELETE : app.isDeleting() ? Verdict.WAIT : Verdict.KEEP;
+                }));
+    }
+
+    /** By id, since a restore may have given an app another name. It reads the whole catalog. */
+    public static CompletableFuture<Map<AppId, AppRow>> livingApps(Session session) {
         return session.catalogs()
                 .read(List.of(Range.NAMES))
                 .thenApply(catalog -> catalog.rows()
                         .filter(AppRow.class::isInstance)
                         .map(AppRow.class::cast)
-                        .filter(app -> app.id().equals(id) && !app.isGone())
-                        .findAny());
-    }
-
-    /** It reads far less, and will do where there is nothing to delete. */
-    private static CompletableFuture<Optional<AppRow>> byName(Session session, AppRef ref) {
-        return session.catalogs()
-                .read(List.of(Range.ofName(ref.name())))
-                .thenApply(catalog -> Optional.ofNullable(catalog.app(ref.name()))
-                        .filter(app -> app.id().equals(ref.id())));
-    }
-
-    /** A paused sweep may yet delete any other, and only the note keeps a restore away from that. */
-    private static CompletableFuture<Boolean> areAllInUse(Session session, AppRow app, List<VolumeStore> volumes) {
-        return session.slots()
-                .read(app.slot())
-                .thenCompose(stored -> session.slots().stateOf(app.id(), stored.binding()))
-                .thenApply(state -> volumes.stream()
-                        .allMatch(
-                                volume -> state.versions().hasVolume(volume.id().value())));
+                        .filter(app -> !app.isGone())
+                        .collect(Collectors.toMap(AppRow::id, app -> app, (one, _) -> one)));
     }
 
     private static String notesOf(AppId app) {

@@ -45,6 +45,7 @@ public final class Session {
     private final CommandDeadline deadline;
     private final Context context;
     private final Sender sender;
+    private final LocalTick startedAt;
     private final RosterFollower rosters;
     private final CatalogReader catalogs;
     private final SpareCopy<CatalogHead> headCopy;
@@ -62,6 +63,7 @@ public final class Session {
 
     public Session(Context outer, CatalogReader.Known pages) {
         sender = outer.sender();
+        startedAt = outer.now();
         deadline = new CommandDeadline(outer, this::fail);
         Context paced = new Budget(deadline.context(), () -> rosters().roster().timings(), () -> true)
                 .as(Priority.HOUSEKEEPING);
@@ -116,6 +118,10 @@ public final class Session {
 
     public Context context() {
         return context;
+    }
+
+    public LocalTick startedAt() {
+        return startedAt;
     }
 
     public Sender sender() {

@@ -1,16 +1,16 @@
 package lamplighter.operator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Format;
@@ -21,79 +21,107 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.volume.Tombstone;
 import lamplighter.volume.VolumeId;
 import lamplighter.volume.VolumeStore;
 import org.jspecify.annotations.Nullable;
 
 /** Finds volumes by listing, for apps whose own record of them is lost or is being replaced. */
 public final class StoredVolumes {
+    /**
+     * @param bytes with its snapshots
+     * @param savedAt null if it has no head, as during a first import
+     */
+    public record Listed(
+            AppId app,
+            AppVolume volume,
+            long bytes,
+            @Nullable StoreTime savedAt) {
+        private Listed and(Listed other) {
+            return new Listed(app, volume, bytes + other.bytes, savedAt != null ? savedAt : other.savedAt);
+        }
+    }
+
     private StoredVolumes() {}
 
     /**
-     * For each app, its volume that was written last. One that a deletion may yet sweep is left out.
+     * Those that are not deleted.
      *
      * @param others the buckets to look in, besides the cluster's own
-     * @param app null for all
+     * @param ids how their ids begin
      */
-    public static CompletableFuture<Map<AppId, AppVolume>> find(
-            Context context, Collection<String> others, @Nullable AppId app) {
-        String ids = app == null ? "" : AppVolume.idPrefix(app);
-        // The notes first, since a note goes only after its volumes.
-        return DeletedVolumes.noted(context, ids).thenCompose(deleted -> latest(context, others, ids, deleted));
+    public static CompletableFuture<List<Listed>> list(Context context, Collection<String> others, String ids) {
+        return list(context, others, ids, false);
     }
 
-    private static CompletableFuture<Map<AppId, AppVolume>> latest(
-            Context context, Collection<String> others, String ids, Set<AppId> deleted) {
-        var found = new TreeMap<AppId, AppVolume>();
-        var writtenAt = new HashMap<AppId, StoreTime>();
+    static CompletableFuture<List<Listed>> list(
+            Context context, Collection<String> others, String ids, boolean evenIfDeleted) {
+        var found = new TreeMap<String, Listed>();
+        var deleted = new HashSet<String>();
         List<Optional<String>> buckets = Stream.concat(
                         Stream.of(Optional.<String>empty()),
                         others.stream().distinct().map(Optional::of))
                 .toList();
-        return Fanout.each(
-                        buckets,
-                        1,
-                        bucket -> eachHead(
-                                VolumeStore.inBucket(context, bucket.orElse(null)),
-                                ids,
-                                (id, at) -> AppVolume.appOf(id.value())
-                                        .filter(owner -> !deleted.contains(owner)
-                                                && at.since(writtenAt.getOrDefault(owner, new StoreTime(0)))
-                                                        .isPositive())
-                                        .ifPresent(owner -> {
-                                            writtenAt.put(owner, at);
-                                            found.put(owner, new AppVolume(id.value(), bucket.orElse(null), 1));
-                                        })))
-                .thenApply(_ -> found);
+        return Fanout.each(buckets, 1, bucket -> {
+                    var listed = new CompletableFuture<Void>();
+                    // It keeps no page, since there is a key for each MiB.
+                    RetriedReads.list(
+                            VolumeStore.inBucket(context, bucket.orElse(null)), AppVolume.KEYS + ids, page -> {
+                                for (ListResult.Entry entry : page.entries()) {
+                                    partOf(entry, bucket.orElse(null)).ifPresent(part -> {
+                                        String place = part.volume().id() + bucket.orElse("");
+                                        found.merge(place, part, Listed::and);
+                                        if (!evenIfDeleted && part.savedAt() != null && Tombstone.isLikely(entry)) {
+                                            deleted.add(place);
+                                        }
+                                    });
+                                }
+                                if (page.continuation() == null) {
+                                    listed.complete(null);
+                                }
+                            });
+                    return listed;
+                })
+                .thenApply(_ -> {
+                    found.keySet().removeAll(deleted);
+                    return List.copyOf(found.values());
+                });
     }
 
-    /** For a living app that has lost its record. If a deletion has a note of it, a restore has since made the volume that it last wrote to. */
-    public static CompletableFuture<Optional<AppVolume>> lastUsedBy(Context context, Roster roster, AppId app) {
+    private static Optional<Listed> partOf(ListResult.Entry entry, @Nullable String bucket) {
+        return VolumeId.ofKey(entry.key())
+                .flatMap(id -> AppVolume.appOf(id.value())
+                        .map(app -> new Listed(
+                                app,
+                                new AppVolume(id.value(), bucket, 1),
+                                entry.size(),
+                                VolumeId.isHeadKey(entry.key()) ? entry.modified() : null)));
+    }
+
+    /** For each app, its volume that was written last. */
+    public static Map<AppId, AppVolume> latest(List<Listed> volumes) {
+        var latest = new TreeMap<AppId, AppVolume>();
+        volumes.stream()
+                .filter(one -> one.savedAt() != null)
+                .sorted(Comparator.comparingLong(
+                        one -> requireNonNull(one.savedAt()).epochMillis()))
+                .forEach(one -> latest.put(one.app(), one.volume()));
+        return latest;
+    }
+
+    /** Makes the volume safe from every sweep, unless one was quicker. Its app must be in the catalog already, or the fleet halted. */
+    public static CompletableFuture<Optional<AppVolume>> takeBack(Context context, AppVolume volume) {
+        return Tombstone.forestall(VolumeStore.of(context, volume))
+                .thenApply(isKept -> Optional.of(volume).filter(_ -> isKept));
+    }
+
+    /** For a living app that lacks the record of its volume. */
+    public static CompletableFuture<Optional<AppVolume>> takeBackLatest(Context context, Roster roster, AppId app) {
         return roster.format() < Format.NEWEST
                 ? completedFuture(Optional.empty())
-                : latest(context, roster.settings().volumeBuckets(), AppVolume.idPrefix(app), Set.of())
-                        .thenApply(found -> Optional.ofNullable(found.get(app)));
-    }
-
-    private static CompletableFuture<Void> eachHead(
-            Context inBucket, String ids, BiConsumer<VolumeId, StoreTime> head) {
-        return eachObject(inBucket, ids, (id, entry) -> {
-            if (VolumeId.isHeadKey(entry.key())) {
-                head.accept(id, entry.modified());
-            }
-        });
-    }
-
-    /** It keeps no page, since there is a key for each MiB. */
-    public static CompletableFuture<Void> eachObject(
-            Context inBucket, String ids, BiConsumer<VolumeId, ListResult.Entry> object) {
-        var listed = new CompletableFuture<Void>();
-        RetriedReads.list(inBucket, AppVolume.KEYS + ids, page -> {
-            page.entries().forEach(entry -> VolumeId.ofKey(entry.key()).ifPresent(id -> object.accept(id, entry)));
-            if (page.continuation() == null) {
-                listed.complete(null);
-            }
-        });
-        return listed;
+                : list(context, roster.settings().volumeBuckets(), AppVolume.idPrefix(app))
+                        .thenCompose(found -> Optional.ofNullable(latest(found).get(app))
+                                .map(volume -> takeBack(context, volume))
+                                .orElse(completedFuture(Optional.empty())));
     }
 }

@@ -76,7 +76,11 @@ public final class TestWorld {
     public final class Machine implements Scheduler, Bucket {
         private final String name;
         private final Context context = new Context(this, this, random.split(), (_, _) -> {});
+        private final List<Runnable> held = new ArrayList<>();
         private boolean dead;
+        private long callsUntilPause = Long.MAX_VALUE;
+        private long pausedAt;
+        private long pausedFor;
 
         private Machine(String name) {
             this.name = name;
@@ -90,20 +94,48 @@ public final class TestWorld {
             dead = true;
         }
 
+        /** It stops as it sends that call, counted from 1. Its clock stops too, so it never notices. */
+        public void pauseAtCall(int call) {
+            callsUntilPause = call;
+        }
+
+        public boolean isPaused() {
+            return callsUntilPause <= 0;
+        }
+
+        public void resume() {
+            pausedFor += isPaused() ? nanos - pausedAt : 0;
+            callsUntilPause = Long.MAX_VALUE;
+            held.forEach(Runnable::run);
+            held.clear();
+        }
+
         @Override
         public LocalTick now() {
-            return new LocalTick(nanos);
+            return new LocalTick((isPaused() ? pausedAt : nanos) - pausedFor);
         }
 
         @Override
         public Timer after(Duration delay, Runnable task) {
             boolean[] cancelled = {false};
-            schedule(delay, () -> {
+            runAt(now().plus(delay), () -> {
                 if (!dead && !cancelled[0]) {
                     task.run();
                 }
             });
             return () -> cancelled[0] = true;
+        }
+
+        private void runAt(LocalTick due, Runnable task) {
+            schedule(due.since(now()), () -> {
+                if (isPaused()) {
+                    held.add(() -> runAt(due, task));
+                } else if (now().isBefore(due)) {
+                    runAt(due, task);
+                } else {
+                    task.run();
+                }
+            });
         }
 
         @Override
@@ -166,6 +198,13 @@ public final class TestWorld {
         }
 
         private <R> void call(String kind, String key, Consumer<R> reply, Consumer<Failure> fail, Supplier<R> apply) {
+            if (--callsUntilPause == 0) {
+                pausedAt = nanos;
+            }
+            if (isPaused()) {
+                held.add(() -> call(kind, key, reply, fail, apply));
+                return;
+            }
             schedule(latency().plus(kind.equals("get") && key.startsWith(slowPrefix) ? slowBy : Duration.ZERO), () -> {
                 calls.add(new Call(name, kind, key, now()));
                 Failure failure = (name.equals(failingOnce) && failed.add(kind + " " + key))

@@ -49,6 +49,12 @@ record Head(
                 newGeneration, newOpening, newToken, mark.next(), madeAt, 0, manifest, snapshots, hot, root, carried);
     }
 
+    /** An opening that keeps the mark, so that no number of them hides a head that went back. */
+    Head takenBack(long newToken) {
+        int next = Math.incrementExact(opening);
+        return new Head(generation, next, newToken, mark, madeAt, 0, manifest, snapshots, hot, root, carried);
+    }
+
     Head carrying(List<StoredObject> objects) {
         return new Head(generation, opening, token, mark, madeAt, serial, manifest, snapshots, hot, root, objects);
     }
@@ -101,6 +107,9 @@ record Head(
      * @throws Unreadable unless this is a head of that volume, as this release writes it, and no older than the floor
      */
     static Head read(VolumeId volume, GetResult.@Nullable Found found, Mark floor) throws Unreadable {
+        if (Tombstone.is(found)) {
+            throw new Unreadable(volume, "was deleted");
+        }
         Head head = found == null ? NONE : decode(volume, found.body());
         if (head.mark.isBefore(floor)) {
             throw new Unreadable(

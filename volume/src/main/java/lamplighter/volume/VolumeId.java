@@ -13,9 +13,13 @@ public record VolumeId(String value) {
     private static final Pattern KEY = Pattern.compile(AppVolume.KEYS + "([a-z0-9-]{1,64})/[^/]+");
 
     public VolumeId {
-        if (!value.matches("[a-z0-9-]{1,64}")) {
+        if (!isValid(value)) {
             throw new IllegalArgumentException("not a volume's id: " + value);
         }
+    }
+
+    public static boolean isValid(String value) {
+        return value.matches("[a-z0-9-]{1,64}");
     }
 
     /** The start of every key of this volume. */

@@ -83,15 +83,6 @@ public record VolumeStore(Context context, VolumeId id) {
         new Collector(this).collect(done);
     }
 
-    /**
-     * Deletes the head, which ends any owner's saves, and then every object. A put that was under way may land afterwards, so call
-     * this again later. Nothing may open the volume from now on.
-     */
-    public void delete(Runnable done) {
-        RetriedReads.delete(
-                context, id.headKey(), () -> new Collector(this).deleteWhere(_ -> true, BULK_DELETES, done));
-    }
-
     /** Only its maker ever writes an object's key, so a refusal means that the bucket has spoilt an earlier copy. */
     CompletableFuture<Void> put(StoredObject object) {
         String key = id.key(object.id());

@@ -198,6 +198,8 @@ class SnapshotsAndCollectionTest {
     }
 
     private void delete() {
-        yard.<Boolean>await(reply -> yard.store().delete(() -> reply.accept(true)));
+        yard.<Boolean>await(reply -> Tombstone.over(yard.store())
+                .thenCompose(stone -> stone.bury().thenCompose(_ -> stone.remove()))
+                .thenRun(() -> reply.accept(true)));
     }
 }

@@ -93,7 +93,11 @@ public final class RestoreCommand extends RecoveringCommand {
                 "the backup began at %s, and lacks later commits and changes to hostnames".formatted(result.at())
                         + (result.keys().isEmpty()
                                 ? ""
-                                : "; boxes need these keys for its secrets: " + Words.some(result.keys())));
+                                : "; boxes need these keys for its secrets: " + Words.some(result.keys()))
+                        + (result.orphans() == 0
+                                ? ""
+                                : "; %s of apps that it lacks stay in the bucket: see 'lamplighter volumes orphans'"
+                                        .formatted(Words.count(result.orphans(), "volume"))));
         return 0;
     }
 

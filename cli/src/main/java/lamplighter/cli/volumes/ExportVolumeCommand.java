@@ -1,5 +1,7 @@
 package lamplighter.cli.volumes;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -9,6 +11,7 @@ import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.OperatorCommand;
 import lamplighter.operator.volumes.Download;
 import lamplighter.operator.volumes.Export;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,8 +24,11 @@ import picocli.CommandLine.Parameters;
         },
         footer = "%nExample:%n  lamplighter volumes export shop > shop.tar")
 final class ExportVolumeCommand extends OperatorCommand {
-    @Parameters(paramLabel = "APP", converter = Converters.App.class, description = "The app's name.")
-    private String app;
+    @Parameters(paramLabel = "APP", arity = "0..1", converter = Converters.App.class, description = "The app's name.")
+    private @Nullable String app;
+
+    @Option(names = "--orphan", paramLabel = "ID", description = "In place of APP, a volume that has no app.")
+    private @Nullable String orphan;
 
     @Option(
             names = "--temp",
@@ -38,11 +44,15 @@ final class ExportVolumeCommand extends OperatorCommand {
 
     @Override
     protected int run() throws IOException {
-        if (isOnATerminal()) {
+        if ((app == null) == (orphan == null)) {
+            throw wrongUsage("give either APP or --orphan");
+        } else if (isOnATerminal()) {
             throw wrongUsage("send the archive to a file or a pipe, as in: lamplighter volumes export APP > FILE.tar");
         }
         try (var spool = new Spool(temp)) {
-            Export export = await(context -> Export.of(forVolumes(context), app, spool, evenIfOlder, progress()));
+            Export export = await(context -> app != null
+                    ? Export.of(forVolumes(context), app, spool, evenIfOlder, progress())
+                    : Export.ofOrphan(forVolumes(context), requireNonNull(orphan), spool, progress()));
             var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
             new Packing(export, spool, new TarWriter(out), Download.Meter.showing("Writing", progress())).run();
         } finally {

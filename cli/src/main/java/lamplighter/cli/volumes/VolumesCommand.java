@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             SnapshotCommand.class,
             RestoreSnapshotCommand.class,
             ExportVolumeCommand.class,
-            ImportVolumeCommand.class
+            ImportVolumeCommand.class,
+            OrphansCommand.class
         })
 public final class VolumesCommand {}

@@ -81,6 +81,11 @@ final class Arguments {
         return AppName.check(exchange.rest());
     }
 
+    /** Unchecked, since one that is malformed is not found. */
+    String volume() {
+        return exchange.rest();
+    }
+
     String hostname() {
         return Hostname.normalise(exchange.rest());
     }

@@ -1,8 +1,11 @@
 package lamplighter.edge.admin;
 
+import java.util.concurrent.CompletableFuture;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Scope;
+import lamplighter.node.operations.Operator;
 import lamplighter.node.operations.VolumeJson;
+import lamplighter.operator.volumes.Orphans;
 import lamplighter.operator.volumes.VolumeReport;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,18 @@ final class VolumeCalls {
     static void addTo(AdminServer server, Calls calls) {
         server.get("/v1/volumes/*", calls.read(VolumeCalls::show))
                 .route("POST", "/v1/volumes/*/snapshot", Scope.APPS, calls.conditionalChange(VolumeCalls::snapshot))
-                .route("POST", "/v1/volumes/*/restore", Scope.APPS, calls.conditionalChange(VolumeCalls::restore));
+                .route("POST", "/v1/volumes/*/restore", Scope.APPS, calls.conditionalChange(VolumeCalls::restore))
+                .get("/v1/orphaned-volumes", calls.read(_ -> VolumeCalls::orphans))
+                .route("DELETE", "/v1/orphaned-volumes/*", Scope.FLEET, calls.change(VolumeCalls::deleteOrphan));
+    }
+
+    private static CompletableFuture<?> orphans(Operator operator) {
+        return Orphans.list(operator.context()).thenApply(VolumeJson::orphans);
+    }
+
+    private static Calls.Operation deleteOrphan(Arguments given) {
+        String id = given.volume();
+        return operator -> Orphans.delete(operator.context(), id).thenApply(_ -> VolumeJson.deleted(id));
     }
 
     private static Calls.Operation show(Arguments given) {

@@ -2,8 +2,10 @@ package lamplighter.node.operations;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import lamplighter.operator.StoredVolumes;
 import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.state.beat.VolumeUse;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,21 @@ public final class VolumeJson {
 
     public static ObjectNode snapshot(String app, String id) {
         return JsonNodeFactory.instance.objectNode().put("app", app).put("snapshot", id);
+    }
+
+    public static ObjectNode orphans(List<StoredVolumes.Listed> orphans) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        var all = json.putArray("orphans");
+        orphans.forEach(one -> all.addObject()
+                .put("id", one.volume().id())
+                .put("bucket", one.volume().bucket())
+                .put("stored_bytes", one.bytes())
+                .put("saved_at", Objects.toString(one.savedAt(), null)));
+        return json;
+    }
+
+    public static ObjectNode deleted(String id) {
+        return JsonNodeFactory.instance.objectNode().put("deleted", id);
     }
 
     /** @param undo null if the volume was lost */

@@ -178,11 +178,7 @@ public final class AppRestore {
         return app.read()
                 .thenCompose(found -> (found.volume() != null
                                 ? completedFuture(Optional.<AppVolume>empty())
-                                : StoredVolumes.find(
-                                                context,
-                                                found.roster().settings().volumeBuckets(),
-                                                saved.id())
-                                        .thenApply(all -> Optional.ofNullable(all.get(saved.id()))))
+                                : StoredVolumes.takeBackLatest(context, found.roster(), saved.id()))
                         .thenCompose(stored -> {
                             if (copy.isEmpty() && stored.isEmpty()) {
                                 return completedFuture(Optional.empty());

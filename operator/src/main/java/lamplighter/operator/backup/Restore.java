@@ -37,8 +37,9 @@ public final class Restore implements Replacement {
     /**
      * @param at when the backup began
      * @param keys those that its apps need for their secrets
+     * @param orphans how many volumes it has left without an app
      */
-    public record Result(StoreTime at, Recovery.Result recovery, List<String> keys) {}
+    public record Result(StoreTime at, Recovery.Result recovery, List<String> keys, int orphans) {}
 
     private final BackupReader backup;
     private final NeededKeys keys;
@@ -46,7 +47,7 @@ public final class Restore implements Replacement {
     private final boolean checksKeys;
 
     /** Once they have been restored. A second load must not replace them again, which would push out snapshots. */
-    private @Nullable CompletableFuture<Map<AppId, AppVolume>> volumes;
+    private @Nullable CompletableFuture<VolumesIn.Result> volumes;
 
     private Restore(BackupReader backup, NeededKeys keys, @Nullable OneFleet oneFleet, boolean checksKeys) {
         this.checksKeys = checksKeys;
@@ -85,7 +86,8 @@ public final class Restore implements Replacement {
                 .thenApply(recovery -> new Result(
                         backup.fleet().at(),
                         recovery,
-                        keys.apps().keySet().stream().map(KeyId::toString).toList()));
+                        keys.apps().keySet().stream().map(KeyId::toString).toList(),
+                        requireNonNull(volumes).join().orphans()));
     }
 
     @Override
@@ -131,13 +133,13 @@ public final class Restore implements Replacement {
         rebuild.stayAbove(fleet.highest());
         if (volumes == null) {
             volumes = fleet.format() < Format.NEWEST
-                    ? completedFuture(Map.of())
+                    ? completedFuture(new VolumesIn.Result(Map.of(), 0))
                     : new VolumesIn(backup, choices().settings(), rebuild).restore(app -> rows.app(app) != null);
         }
-        return volumes.thenCompose(records -> rebuild.eachSlot(
+        return volumes.thenCompose(restored -> rebuild.eachSlot(
                         fleet.slots(),
                         "Writing slots",
-                        slot -> load(rebuild, rows, slot, newcomers.getOrDefault(slot, Map.of()), records)))
+                        slot -> load(rebuild, rows, slot, newcomers.getOrDefault(slot, Map.of()), restored.records())))
                 .thenCompose(
                         _ -> rebuild.writeCatalog(rows, fleet.slotLimit(), fleet.splitting(), fleet.appsEver(), true));
     }

@@ -1,5 +1,6 @@
 package lamplighter.operator.backup;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +31,19 @@ import org.jspecify.annotations.Nullable;
 final class VolumesIn {
     private static final int AT_ONCE = 8;
 
+    /**
+     * @param records the one that each app is to have, if any
+     * @param orphans how many volumes are of apps that the backup lacks
+     */
+    record Result(Map<AppId, AppVolume> records, int orphans) {}
+
     private final BackupReader backup;
     private final Settings settings;
     private final Rebuild rebuild;
     private final Session session;
     private final Download.Meter meter;
     private final Map<AppId, AppVolume> records = new HashMap<>();
+    private int orphans;
 
     /** @param settings the backup's, less the buckets that this fleet cannot or must not use */
     VolumesIn(BackupReader backup, Settings settings, Rebuild rebuild) {
@@ -46,8 +54,7 @@ final class VolumesIn {
         meter = Download.Meter.showing("Restoring volumes", rebuild.progress());
     }
 
-    /** Completes with the record that each app is to have, if any. */
-    CompletableFuture<Map<AppId, AppVolume>> restore(Predicate<AppId> isRestored) {
+    CompletableFuture<Result> restore(Predicate<AppId> isRestored) {
         var recorded = new TreeMap<AppId, AppVolume>();
         for (int slot : backup.slotsWithState()) {
             backup.states(slot).forEach((app, state) -> {
@@ -60,15 +67,23 @@ final class VolumesIn {
         List<String> buckets = settings.withVolumesIn(
                         session.rosters().roster().settings().volumeBuckets())
                 .volumeBuckets();
-        return StoredVolumes.find(session.context(), buckets, null)
-                .thenCompose(present -> {
-                    records.putAll(present);
+        return StoredVolumes.list(session.context(), buckets, "")
+                .thenCompose(listed -> {
+                    orphans = (int) listed.stream()
+                            .filter(one -> !isRestored.test(one.app()))
+                            .count();
                     return Fanout.each(
-                            recorded.entrySet(),
+                            Maps.filterKeys(StoredVolumes.latest(listed), isRestored::test)
+                                    .entrySet(),
                             AT_ONCE,
-                            one -> restore(one.getKey(), one.getValue(), present.get(one.getKey())));
+                            one -> StoredVolumes.takeBack(session.context(), one.getValue())
+                                    .thenAccept(kept -> kept.ifPresent(volume -> records.put(one.getKey(), volume))));
                 })
-                .thenApply(_ -> records);
+                .thenCompose(_ -> Fanout.each(
+                        recorded.entrySet(),
+                        AT_ONCE,
+                        one -> restore(one.getKey(), one.getValue(), records.get(one.getKey()))))
+                .thenApply(_ -> new Result(records, orphans));
     }
 
     private CompletableFuture<?> restore(AppId app, AppVolume recorded, @Nullable AppVolume present) {

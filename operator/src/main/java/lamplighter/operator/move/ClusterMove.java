@@ -3,6 +3,7 @@ package lamplighter.operator.move;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
@@ -116,6 +117,8 @@ public final class ClusterMove {
                         .hasItsTarget()
                         .thenCompose(isThere -> isThere ? fleet.refreshRoster() : Futures.done())
                         .thenCompose(_ -> new Transfer(fleet, from, into, move, progress).run())
+                        .thenCompose(
+                                objects -> DeletedVolumes.copyNotes(from, into).thenApply(_ -> objects))
                         .thenCompose(objects -> new Ending(from, into, move)
                                 .run()
                                 // Each node sees for itself that it needs the source no more.

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -40,7 +39,6 @@ import lamplighter.protocol.state.move.Frozen;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.RosterHead;
-import lamplighter.volume.VolumeId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,11 +137,10 @@ final class Proposal {
 
     /** A move carries none, and the old bucket is emptied afterwards. One that is being imported may have no head yet. */
     private CompletableFuture<Optional<String>> objectionToVolumes() {
-        var volumes = new HashSet<VolumeId>();
         return (fleet.rosters().roster().format() < Format.NEWEST
-                        ? Futures.done()
-                        : StoredVolumes.eachObject(source, "", (id, _) -> volumes.add(id)))
-                .thenApply(_ -> Optional.of(
+                        ? completedFuture(List.of())
+                        : StoredVolumes.list(source, List.of(), ""))
+                .thenApply(volumes -> Optional.of(
                                 "the bucket holds volumes (%d), which a move would leave behind. Stop the boxes, run 'lamplighter backup DIR', and then 'lamplighter restore DIR %s'"
                                         .formatted(volumes.size(), proposed.to().flags()))
                         .filter(_ -> !volumes.isEmpty()));

@@ -187,7 +187,7 @@ public final class LostApps {
         AppVolume usable = recorded != null && roster.settings().rehearsal()
                 ? new AppVolume(recorded.id(), null, recorded.mark())
                 : recorded;
-        return StoredVolumes.lastUsedBy(session.context(), roster, app.id())
+        return StoredVolumes.takeBackLatest(session.context(), roster, app.id())
                 .thenCompose(found -> giveDefinitions(
                         app,
                         readAt,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
@@ -21,27 +22,45 @@ public record Export(VolumeCopy copy, List<String> folders) {
         return VolumeReport.appWithOne(context, name).thenCompose(app -> {
             List<String> folders = app.versions().current().folders();
             AppVolume recorded = app.versions().volume();
-            var empty = new Export(new VolumeCopy(new byte[0], files), folders);
             if (recorded == null) {
-                return completedFuture(empty);
+                return completedFuture(of(new Download.Absent(), files, folders));
             }
             var volume = new AppVolume(
                     recorded.id(), recorded.bucket(), evenIfOlder ? Math.min(1, recorded.mark()) : recorded.mark());
             return Session.once(
-                            context,
-                            session -> session.roster()
-                                    .thenCompose(_ -> new Download(
-                                                    new Heads(session, volume),
-                                                    files,
-                                                    Download.Meter.showing("Fetching", progress),
-                                                    Download.askingOwner(
-                                                            context, app.app().ref(), volume))
-                                            .run()))
-                    .thenApply(result -> switch (result) {
-                        case Download.Copied copied -> new Export(copied.copy(), folders);
-                        case Download.Absent() -> empty;
-                        case Download.Lost(String reason) -> throw Heads.loss(reason);
-                    });
+                    context,
+                    session -> session.roster()
+                            .thenCompose(_ -> new Download(
+                                            new Heads(session, volume),
+                                            files,
+                                            Download.Meter.showing("Fetching", progress),
+                                            Download.askingOwner(
+                                                    context, app.app().ref(), volume))
+                                    .run())
+                            .thenApply(result -> of(result, files, folders)));
         });
+    }
+
+    /** All the files of one of the {@link Orphans}. */
+    public static CompletableFuture<Export> ofOrphan(Context context, String id, ObjectFiles files, Progress progress) {
+        return Session.once(
+                context,
+                session -> Orphans.find(session, id)
+                        .thenCompose(orphan -> new Download(
+                                        new Heads(session, orphan.volume()),
+                                        files,
+                                        Download.Meter.showing("Fetching", progress),
+                                        _ -> CompletableFuture.failedFuture(
+                                                OperatorException.conflict("an app has taken the volume back")))
+                                .run())
+                        .thenApply(result -> of(result, files, List.of())));
+    }
+
+    private static Export of(Download.Result result, ObjectFiles files, List<String> folders) {
+        return switch (result) {
+            case Download.Copied copied -> new Export(copied.copy(), folders);
+            case Download.Absent() -> new Export(new VolumeCopy(new byte[0], files), folders);
+            case Download.Lost(String reason) -> throw Heads.loss(reason);
+        };
     }
 }

@@ -8,9 +8,11 @@ import java.util.function.Supplier;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.move.MoveInSight;
 import lamplighter.volume.EditResult;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
@@ -80,7 +82,24 @@ public record Heads(Session session, AppVolume volume) {
                 throw Meanwhile.heldUp();
             }
         };
-        return attempt(edit, askOwner, checkInTime, MOST_ATTEMPTS);
+        // Before it too, since the upload may lie in a bucket that the cluster has left.
+        return refuseToBeStranded()
+                .thenCompose(_ -> attempt(edit, askOwner, checkInTime, MOST_ATTEMPTS))
+                .thenCompose(mark -> refuseToBeStranded().thenApply(_ -> mark));
+    }
+
+    private CompletableFuture<Void> refuseToBeStranded() {
+        if (volume.mark() > 0 || volume.bucket() != null) {
+            return Futures.done();
+        }
+        var answer = new CompletableFuture<Boolean>();
+        MoveInSight.since(session.context(), session.startedAt(), answer::complete);
+        return answer.thenAccept(isInSight -> {
+            if (isInSight) {
+                throw OperatorException.unavailable(
+                        "no volume can be made during 'lamplighter cluster move'; repeat this once that has ended");
+            }
+        });
     }
 
     private CompletableFuture<Mark> attempt(

@@ -136,9 +136,26 @@ class VolumeKeysTest extends DefinedFleet {
         assertThat(begin(opened)).isEqualTo(opened);
     }
 
-    private void propose(BucketMove.Stage stage) {
+    /** A mover goes on without the answer of a silent box. */
+    @Test
+    void norOnABoxThatHasNotHeardOfTheProposal() {
+        deploy("volume=/data");
+        var made = new CompletableFuture<AppVolume>();
+        cluster.serving(SHOP).makeVolume(made::complete);
+        AppVolume opened = world.await(made).savedUpTo(1);
+        store(BucketMove.Stage.PROPOSED);
+
+        assertThat(begin(opened)).isNull();
+    }
+
+    private BucketMove store(BucketMove.Stage stage) {
         var move = new BucketMove("m", new BucketAddress("s3://new", null), stage, new StoreTime(0), 0, 0, List.of());
         world.store(BucketMove.KEY, Json.encode(move));
+        return move;
+    }
+
+    private void propose(BucketMove.Stage stage) {
+        BucketMove move = store(stage);
         world.await(Session.once(
                 cluster.context,
                 session -> session.roster()

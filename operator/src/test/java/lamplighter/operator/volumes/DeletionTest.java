@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
@@ -15,11 +17,15 @@ import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.move.ClusterMove;
 import lamplighter.operator.recovery.LostApps;
 import lamplighter.protocol.TestCluster;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.VolumeId;
 import org.junit.jupiter.api.Test;
@@ -30,7 +36,7 @@ class DeletionTest extends WithVolumes {
     }
 
     @Test
-    void theHeadGoesFirstAndALatePutIsSweptToo() {
+    void theTombstoneGoesFirstAndALatePutIsSweptToo() {
         AppVolume volume = volumeOf(SHOP);
         var id = new VolumeId(volume.id());
         List<String> neighbours = keysOf(volumeOf(BLOG));
@@ -38,14 +44,13 @@ class DeletionTest extends WithVolumes {
 
         world.await(cluster.changes.deleteApp(SHOP));
 
-        assertThat(keysOf(volume)).isEmpty();
+        assertThat(keysOf(volume)).containsExactly(id.headKey());
         assertThat(world.takeCalls().stream()
-                        .filter(call ->
-                                call.kind().equals("delete") && call.key().startsWith(id.prefix()))
+                        .filter(call -> Set.of("put", "delete").contains(call.kind())
+                                && call.key().startsWith(id.prefix()))
                         .findFirst()
-                        .orElseThrow()
-                        .key())
-                .isEqualTo(id.headKey());
+                        .orElseThrow())
+                .matches(call -> call.kind().equals("put") && call.key().equals(id.headKey()));
         startAnEdge();
         world.runFor(ofMinutes(2));
         world.store(id.key(new ObjectId(9, 9, 9, 1)), new byte[5]);
@@ -68,7 +73,7 @@ class DeletionTest extends WithVolumes {
             world.await(cluster.changes.settle(cluster.catalog().unsettled()));
             world.runFor(ofSeconds(70));
 
-            assertThat(keysOf(volume).isEmpty())
+            assertThat(keysOf(volume).size() == 1)
                     .as("after %d calls", calls)
                     .isEqualTo(cluster.catalog().app(app) == null);
             if (!wasInterrupted) {
@@ -89,32 +94,26 @@ class DeletionTest extends WithVolumes {
 
         world.await(cluster.changes.deleteApp("c.example"));
 
-        assertThat(world.keys("s3://data/")).isEmpty();
+        assertThat(world.keys("s3://data/")).singleElement().matches(key -> world.body(key).length == 8, "a tombstone");
     }
 
     @Test
-    void aRestoredAppIsSafeFromEverySweepAndEveryLateDelete() {
+    void whatADeletionHasLeftIsSweptThoughItsAppIsBack() {
         backUp();
-        List<String> keys = keysOf(volumeOf(SHOP));
-        world.failUnder(new VolumeId(volumeOf(SHOP).id()).headKey());
+        AppVolume old = volumeOf(SHOP);
+        world.failUnder(keysOf(old).getFirst());
         assertThatThrownBy(() -> world.await(cluster.changes.deleteApp(SHOP))).hasMessageContaining("is not complete");
         world.failUnder(null);
-        assertThat(world.keys(AppVolume.KEYS)).containsAll(keys);
+        assertThat(keysOf(old)).hasSizeGreaterThan(1);
 
         restoreApp(SHOP);
         startAnEdge();
-        world.runFor(ofMinutes(2));
         world.setClockStep(Duration.ofHours(1));
-        world.runFor(ofMinutes(2));
-        assertThat(world.keys(AppVolume.KEYS + ".deleted/"))
-                .as("while a paused sweep may yet delete the old volume")
-                .hasSize(1);
-        keys.forEach(world::erase);
-        world.setClockStep(Duration.ofHours(3));
         world.runFor(ofMinutes(2));
 
         assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
-        assertThat(world.keys(AppVolume.KEYS + ".deleted/")).isEmpty();
+        assertThat(keysOf(old)).isEmpty();
+        assertThat(world.keys(AppVolume.DELETIONS)).isEmpty();
     }
 
     @Test
@@ -190,27 +189,47 @@ class DeletionTest extends WithVolumes {
         assertThat(volumeOf(SHOP)).extracting(AppVolume::id).isEqualTo(restored.id());
     }
 
-    /** And accepts the loss. */
-    private void loseTheStateOf(String app) {
-        int slot = cluster.routed(app).app().slot();
-        List.of("a", "b").forEach(cluster::powerOff);
-        world.erase(Binding.key(slot));
-        assertThat(cluster.recover().lostApps()).contains(app);
-        cluster.startBoxes("a", "b");
-        world.await(LostApps.confirm(cluster.context, List.of(app)));
-        define(app);
+    @Test
+    void aMoveRefusesToLeaveVolumesBehind() {
+        assertThatThrownBy(() -> world.await(move(cluster.context)))
+                .hasMessageContainingAll("holds volumes", "lamplighter backup", "lamplighter restore");
+        assertThat(world.keys("new/")).isEmpty();
     }
 
     @Test
-    void aMoveRefusesToLeaveVolumesBehind() {
-        var move = new ClusterMove(
-                cluster.context,
-                _ -> new PrefixedBucket(cluster.context.bucket(), "new/"),
-                new BucketAddress("s3://new", null),
-                Progress.NONE);
+    void aMoveTakesTheNotesOfDeletionsAlong() {
+        deleteAllAndStop();
 
-        assertThatThrownBy(() -> world.await(move.run()))
-                .hasMessageContainingAll("holds volumes", "lamplighter backup", "lamplighter restore");
-        assertThat(world.keys("new/")).isEmpty();
+        world.await(move(cluster.context));
+
+        assertThat(world.keys("new/" + AppVolume.KEYS + ".deleted/")).hasSize(2);
+    }
+
+    @Test
+    void noImportIsConfirmedOnceAMoverHasLookedForVolumes() {
+        cluster.add("c.example", null);
+        define("c.example");
+        deleteAllAndStop();
+        var proposal = new BucketMove(
+                "m", new BucketAddress("s3://new", null), BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0, List.of());
+        world.store(BucketMove.KEY, Json.encode(proposal));
+
+        assertThatThrownBy(() -> replace("c.example", "stranded")).hasMessageContaining("cluster move");
+        assertThatThrownBy(() -> replace("c.example", "repeated")).hasMessageContaining("cluster move");
+    }
+
+    private void deleteAllAndStop() {
+        List.of(SHOP, BLOG).forEach(app -> world.await(cluster.changes.deleteApp(app)));
+        List.of("a", "b").forEach(cluster::shutDown);
+        world.runFor(ofSeconds(30));
+    }
+
+    private static CompletableFuture<?> move(Context context) {
+        return new ClusterMove(
+                        context,
+                        _ -> new PrefixedBucket(context.bucket(), "new/"),
+                        new BucketAddress("s3://new", null),
+                        Progress.NONE)
+                .run();
     }
 }

@@ -114,6 +114,48 @@ class VolumeBackupTest extends WithVolumes {
     }
 
     @Test
+    void aRestoreKeepsTheFilesOfAnAppThatWasDeletedAndBroughtBack() {
+        backUp();
+        world.await(cluster.changes.deleteApp(SHOP));
+        restoreApp(SHOP);
+        replace(SHOP, "second");
+
+        restore(cluster);
+        cluster.settle();
+
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+        world.await(commands(SHOP).restore(snapshots(SHOP).getLast()));
+        assertThat(text(SHOP)).isEqualTo("second");
+    }
+
+    @Test
+    void theVolumeOfAnAppThatTheBackupLacksCanBeFoundExportedAndDeleted() {
+        backUp();
+        cluster.add("new.example", null);
+        define("new.example");
+        replace("new.example", "only copy");
+        AppVolume orphan = volumeOf("new.example");
+
+        assertThat(restore(cluster).orphans()).isOne();
+        cluster.settle();
+
+        assertThat(world.await(Orphans.list(cluster.context)))
+                .extracting(one -> one.volume().id())
+                .containsExactly(orphan.id());
+        assertThat(text(world.await(Export.ofOrphan(cluster.context, orphan.id(), new InMemory(), Progress.NONE))
+                        .copy()))
+                .isEqualTo("only copy");
+        for (String other : List.of(volumeOf(SHOP).id(), "", orphan.id().substring(0, 4))) {
+            assertThatThrownBy(() -> world.await(Orphans.delete(cluster.context, other)))
+                    .hasMessageContaining("no orphaned volume");
+        }
+        world.await(Orphans.delete(cluster.context, orphan.id()));
+        assertThat(keysOf(orphan)).containsExactly(new VolumeId(orphan.id()).headKey());
+        assertThat(world.await(Orphans.list(cluster.context))).isEmpty();
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+    }
+
+    @Test
     void aRehearsalTouchesNothingInTheRealFleetsVolumeBucket() {
         world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
         cluster.add("c.example", null);

@@ -21,6 +21,7 @@ import lamplighter.operator.backup.ArchiveInMemory;
 import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.Restore;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.recovery.LostApps;
 import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.TestCluster;
@@ -28,6 +29,7 @@ import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.volume.Contents;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
@@ -149,7 +151,7 @@ abstract class WithVolumes {
         }
     }
 
-    private static final class InMemory implements ObjectFiles {
+    static final class InMemory implements ObjectFiles {
         private final Map<ObjectId, byte[]> objects = new HashMap<>();
 
         @Override
@@ -255,7 +257,10 @@ abstract class WithVolumes {
 
     /** What its file is filled with, which must be one text throughout. */
     static String text(TestCluster fleet, String app) {
-        VolumeCopy copy = copyOf(fleet, app);
+        return text(copyOf(fleet, app));
+    }
+
+    static String text(VolumeCopy copy) {
         Tree tree = copy.soundIndex().tree();
         var file = (RegularFile) tree.root().child("file");
         var bytes = ByteBuffer.allocate((int) file.size());
@@ -281,8 +286,8 @@ abstract class WithVolumes {
         return world.await(Backup.run(cluster.context, archive, Progress.NONE));
     }
 
-    void restore(TestCluster into) {
-        into.world.await(Restore.of(archive, Progress.NONE)
+    Restore.Result restore(TestCluster into) {
+        return into.world.await(Restore.of(archive, Progress.NONE)
                 .checkingKeys(false)
                 .run(into.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
     }
@@ -293,6 +298,17 @@ abstract class WithVolumes {
 
     AppRestore.Result restoreApp(String app) {
         return world.await(restoringApp(cluster.context, app, app));
+    }
+
+    /** And accepts the loss. */
+    void loseTheStateOf(String app) {
+        int slot = cluster.routed(app).app().slot();
+        List.of("a", "b").forEach(cluster::powerOff);
+        world.erase(Binding.key(slot));
+        assertThat(cluster.recover().lostApps()).contains(app);
+        cluster.startBoxes("a", "b");
+        world.await(LostApps.confirm(cluster.context, List.of(app)));
+        define(app);
     }
 
     /** Starts the command on a machine that loses power once that many of its calls have arrived. False if it ended first. */

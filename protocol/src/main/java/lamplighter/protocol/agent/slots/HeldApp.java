@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
@@ -22,7 +21,7 @@ import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.catalog.RouteProofs;
-import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.MoveInSight;
 import org.jspecify.annotations.Nullable;
 
 /** An app of a {@link Holding} that has been asked for. */
@@ -288,34 +287,21 @@ final class HeldApp implements AppTenure {
                         holding.definitions().storeVolume(this, new DefinitionEdit.VolumeSaved(app, saved), stored));
     }
 
-    /**
-     * A mover stores its proposal, waits for the boxes, and then looks for volumes. This comes after the volume's head was stored, and
-     * looks for a proposal. So one of the two sees the other.
-     */
     @Override
     public void volumeBegun(AppVolume saved, LocalTick loadedAt, Consumer<@Nullable AppVolume> stored) {
+        if (saved.bucket() != null) {
+            volumeSaved(saved, stored);
+            return;
+        }
         Context context = ownership.context();
-        Consumer<Boolean> decide = isProposed -> {
-            if (saved.bucket() == null
-                    && (isProposed || context.bucketHealth().moves().wasUnderWaySince(loadedAt))) {
-                stored.accept(null);
-            } else {
-                holding.definitions().storeVolume(this, new DefinitionEdit.VolumeSaved(app, saved), stored);
-            }
-        };
-        context.scheduler().execute(() -> {
-            if (ownership.roster().proposedMove() == null) {
-                decide.accept(false);
-            } else {
-                RetriedReads.get(
-                        context,
-                        BucketMove.KEY,
-                        null,
-                        result -> decide.accept(BucketMove.in(result)
-                                .filter(move -> move.stage() != BucketMove.Stage.WITHDRAWN)
-                                .isPresent()));
-            }
-        });
+        context.scheduler()
+                .execute(() -> MoveInSight.since(context, loadedAt, isInSight -> {
+                    if (isInSight) {
+                        stored.accept(null);
+                    } else {
+                        volumeSaved(saved, stored);
+                    }
+                }));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package lamplighter.protocol.state.app;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
 import java.util.Optional;
 import lamplighter.protocol.kernel.Context;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ public record AppVolume(
         long mark) {
     /** How the keys of all volumes begin. They lie at the top of their bucket, even if the cluster has a root. */
     public static final String KEYS = "volumes/";
+
+    /** How the keys of deletions' notes begin, which go on as the app's volumes' ids do. No volume's id has a dot. */
+    public static final String DELETIONS = KEYS + ".deleted/";
+
+    /** At least. No put that is on its way, and no box that has yet to hear of the deletion, takes as long. */
+    public static final Duration DELETION_NOTED_FOR = Duration.ofHours(1);
 
     /** How the id of every volume of that app begins. */
     public static String idPrefix(AppId app) {

@@ -330,7 +330,6 @@ public final class MovingBucket implements Bucket {
 
     private void end(Route known) {
         if (isOn(known)) {
-            context.bucketHealth().moves().end(context.now());
             over = true;
             known.place().findAgain();
             known.target().arriving = false;
@@ -341,6 +340,8 @@ public final class MovingBucket implements Bucket {
                                 + known.move().to().flags());
                 moved.accept(known.move());
             }
+            // Last, since a volume that is loaded after this is taken to lie in the target.
+            context.bucketHealth().moves().end(context.now());
         }
     }
 }

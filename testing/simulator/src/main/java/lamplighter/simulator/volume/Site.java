@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.simulator.kernel.MachineClock;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.ObjectTable;
@@ -14,7 +15,9 @@ import lamplighter.simulator.store.StoreQuirk;
 import lamplighter.simulator.store.Uplink;
 import lamplighter.simulator.store.VirtualStore;
 import lamplighter.volume.Mark;
+import lamplighter.volume.Tombstone;
 import lamplighter.volume.VolumeId;
+import lamplighter.volume.VolumeStore;
 import org.jspecify.annotations.Nullable;
 
 /** One volume in a virtual bucket, the app's binding beside it, and the checkers that watch both. */
@@ -84,12 +87,22 @@ final class Site implements ObjectTable.Watcher {
         floor = floor.isBefore(mark) ? mark : floor;
     }
 
-    void delete() {
+    /** @param isLast whether the tombstone goes too */
+    void delete(boolean isLast) {
         deleted = true;
         var deleter = new Actor(this, "deleter");
         deleter.process.execute(() -> {
             Consumer<Outcome> done = deleter.calls.expect("a deletion", this::count);
-            deleter.volumeStore().delete(() -> done.accept(Outcome.DELETED));
+            VolumeStore store = deleter.volumeStore();
+            Futures.then(
+                    store.context().scheduler(),
+                    Futures.until(
+                                    store.context(),
+                                    Duration.ZERO,
+                                    () -> Tombstone.over(store).thenCompose(Tombstone::bury))
+                            .thenCompose(_ ->
+                                    isLast ? Tombstone.over(store).thenCompose(Tombstone::remove) : Futures.done()),
+                    _ -> done.accept(Outcome.DELETED));
         });
     }
 

@@ -70,7 +70,7 @@ public final class VolumeTrial {
         checkAnswered();
 
         if (site.isDeleted()) {
-            site.delete();
+            site.delete(true);
         } else {
             site.actors.forEach(actor -> actor.process.kill());
             openAndTidy();
@@ -160,7 +160,7 @@ public final class VolumeTrial {
                         random.oneOf(List.of(0.05, 0.2, 0.5)),
                         someTime());
             case LISTED_KEY_MISSING -> site.store.hide(someKey(), random.seconds(0.5, 30));
-            case DELETION -> site.delete();
+            case DELETION -> site.delete(false);
             case DAMAGE -> damage(someKey());
             case HEAD_GOES_BACK -> {
                 var head = site.table().peek(Site.VOLUME.headKey());
