@@ -1,5 +1,8 @@
 package lamplighter.runner.plain;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -29,8 +32,9 @@ public final class PlainEnclosures implements Enclosures {
 
     /** It reads every process of the machine. */
     public static List<Integer> processesOf(long group) {
-        return ProcessHandle.allProcesses()
-                .map(process -> (int) process.pid())
+        // The JDK's own list begins again whenever it finds more processes than the last time, which can go on for minutes.
+        return Stream.of(requireNonNull(new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)))))
+                .map(Integer::valueOf)
                 .filter(pid -> ProcessStat.of(pid)
                         .filter(stat -> stat.group() == group)
                         .isPresent())
