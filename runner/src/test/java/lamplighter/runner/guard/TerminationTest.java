@@ -218,6 +218,9 @@ class TerminationTest {
                 exec tini -s -g -- sh -c '$APP; true'
                 """),
 
+        /** As a container has. */
+        A_LAUNCHER_IN_ANOTHER_NETWORK(ofHours(1), "THROUGH_SOCKET=1 exec unshare --net $MASTER drops $APP"),
+
         /** At one pipeful for each look, this would take five minutes. */
         A_LOUD_APP(ofSeconds(60), "mkfifo pipe; LAST_BYTES=4000000 LAST_WRITES=100 $APP >pipe & exec $HELPER <pipe"),
 
@@ -260,7 +263,7 @@ class TerminationTest {
                 .toList()) {
             boolean canRun = switch (table) {
                 case NPM_AND_INITS -> hasTools;
-                case PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE ->
+                case PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE, A_LAUNCHER_IN_ANOTHER_NETWORK ->
                     hasTools && System.getProperty("user.name").equals("root");
                 default -> true;
             };
