@@ -1,4 +1,4 @@
-# G109: an upgrade in place drops the only copy of a page, and a backup lacks it (partly open)
+# G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed on a sound store; the rest is a limit)
 
 **Found by** an independent test of backups and upgrades, with real processes.
 
@@ -29,6 +29,9 @@ Reading with no limit at all brought G501 back, where one read never ends, so it
 
 **What is left.** A shutdown and an upgrade in place have deadlines, and miss such damage in what they cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
 All of these need a store that damages what it has confirmed.
+
+**Why no check ends it.** Until a page is read, a store that has damaged it and kept its tag answers every other call as a sound one does. Each page has a last read before its box's copy goes, and the damage can follow that read.
+So more reading, or copies that outlast the agent, only move that moment, and neither was kept. The next owner finds the damage by the page's checksum, and refuses its apps as `state-lost`.
 
 **Reading every page in turn.** A backup's reads leave no trace, and no listing shows this damage. So an owner sees the same with and without it, and can only find it by reading all its pages, all the time.
 The commit "Try reading every page of state in turn" does that, with three pages in each round, and has a backup wait until all have had their turn. In one slot whose every page had rotted, on virtual time:

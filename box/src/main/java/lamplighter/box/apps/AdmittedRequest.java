@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import lamplighter.protocol.state.app.Symptoms;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
@@ -51,7 +52,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
     private @Nullable RunFate fate;
     private @Nullable ReplyWriter writer;
     private @Nullable HeldSockets webSockets;
-    private Runnable unframed = () -> {};
+    private Consumer<Symptoms.Kind> symptoms = _ -> {};
     private long webSocket;
     private String appsAddress = "";
     private boolean gathering;
@@ -122,8 +123,8 @@ final class AdmittedRequest extends AppRequest implements Observer {
             @Nullable String key,
             RunFate ofRun,
             @Nullable HeldSockets runsWebSockets,
-            Runnable ifUnframed) {
-        unframed = ifUnframed;
+            Consumer<Symptoms.Kind> ofItsApp) {
+        symptoms = ofItsApp;
         webSockets = runsWebSockets;
         fate = ofRun;
         appsAddress = upstream.address();
@@ -276,7 +277,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
 
     @Override
     public void replyEndsByClosing() {
-        unframed.run();
+        symptoms.accept(Symptoms.Kind.UNFRAMED_REPLY);
         var _ = exchange.eventLoop().schedule(this::findWriter, FIND_WRITER_AFTER.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -340,6 +341,11 @@ final class AdmittedRequest extends AppRequest implements Observer {
     }
 
     @Override
+    public void deliveryCut() {
+        symptoms.accept(Symptoms.Kind.CUT_UPLOAD);
+    }
+
+    @Override
     public void deliveryEnded() {
         hangUp = null;
         if (outlastsExchange) {
@@ -351,6 +357,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
     /** The delivery itself is not cut, since the app may live to read it. A server that is stopping may wait for the hang-up. */
     private void stopAwaitingDelivery() {
         if (hangUp != null) {
+            deliveryCut();
             hangUp.run();
         }
         deliveryEnded();

@@ -1,5 +1,7 @@
 package lamplighter.box.apps;
 
+import java.util.EnumSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ConnectTimeoutException;
@@ -62,7 +64,7 @@ public final class HttpRun implements AppRun, RunListener {
     private @Nullable HeldSockets webSockets;
     private boolean hasListened;
     private boolean reuses;
-    private boolean hasSentUnframed;
+    private final Set<Symptoms.Kind> shown = EnumSet.noneOf(Symptoms.Kind.class);
     private long runsUntil = System.nanoTime();
     private boolean gone;
 
@@ -263,14 +265,13 @@ public final class HttpRun implements AppRun, RunListener {
             if (tenure().generation() > tenure().firstGeneration()) {
                 request.exchange().request().headers().set(GENERATION_HEADER, tenure().generation());
             }
-            request.forward(app, launcher.keyFor(id), requireNonNull(fate), webSockets, this::sentUnframedReply);
+            request.forward(app, launcher.keyFor(id), requireNonNull(fate), webSockets, this::showedOnce);
         }
     }
 
-    private void sentUnframedReply() {
-        if (!hasSentUnframed) {
-            hasSentUnframed = true;
-            showed(Symptoms.Kind.UNFRAMED_REPLY);
+    private void showedOnce(Symptoms.Kind kind) {
+        if (shown.add(kind)) {
+            showed(kind);
         }
     }
 

@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import lamplighter.protocol.state.app.Symptoms;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +52,7 @@ class DeliveryTest {
         app.setSoTimeout(0);
         app.getOutputStream().write("0\r\n\r\n".getBytes(US_ASCII));
         assertThat(app.getInputStream().read()).isEqualTo(-1);
+        assertThat(fixture.tenure.symptoms).isEmpty();
     }
 
     @Test
@@ -98,6 +100,18 @@ class DeliveryTest {
                 throw new Gap();
             }
         }
+    }
+
+    @Test
+    void itsOwnerIsToldOfTheHangUp() throws Exception {
+        fixture.drainTimeout = Duration.ofSeconds(1);
+        acknowledge(BODY);
+        assertThat(app.getInputStream().readNBytes(BODY)).hasSize(BODY);
+        assertThat(fixture.tenure.symptoms).isEmpty();
+
+        sender.close();
+
+        eventually("it is noted", () -> fixture.tenure.symptoms.contains(Symptoms.Kind.CUT_UPLOAD));
     }
 
     static final class Gap extends AssertionError {

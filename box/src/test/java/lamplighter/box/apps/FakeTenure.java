@@ -1,5 +1,7 @@
 package lamplighter.box.apps;
 
+import lamplighter.protocol.state.app.Symptoms;
+import java.util.Set;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import lamplighter.protocol.state.link.Refusal;
 
 /** Slot 1 at generation 5, and the gate in front of it. The test decides on the lease and on each commit. */
 public final class FakeTenure implements Tenure {
+    final Set<Symptoms.Kind> symptoms = ConcurrentHashMap.newKeySet();
     volatile boolean open = true;
     volatile boolean leaseRunning = true;
     volatile boolean saving;
@@ -98,6 +101,11 @@ public final class FakeTenure implements Tenure {
 
         FakeApp(AppRef ref) {
             this.ref = ref;
+        }
+
+        @Override
+        public void showed(long version, Symptoms.Kind kind) {
+            symptoms.add(kind);
         }
 
         @Override

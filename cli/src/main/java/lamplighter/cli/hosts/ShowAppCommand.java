@@ -89,6 +89,9 @@ final class ShowAppCommand extends AppCommand {
             table.row(
                     "Unframed replies", version + " sends neither a length nor chunks, so a cut reply can look whole");
         }
+        if (seen.cutUploads()) {
+            table.row("Cut uploads", version + " was hung up on after a sender had left; that loses what it had yet to store, and is harmless to a stream");
+        }
     }
 
     private static void addDefinition(Table table, Versions versions) {

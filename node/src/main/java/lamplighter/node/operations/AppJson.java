@@ -65,7 +65,8 @@ public final class AppJson {
                     .put("killed_stops", symptoms.killedStops())
                     .put("last_killed", Objects.toString(symptoms.lastKilled(), null))
                     .put("stray_bytes", symptoms.strayBytes())
-                    .put("unframed_replies", symptoms.unframedReplies());
+                    .put("unframed_replies", symptoms.unframedReplies())
+.put("cut_uploads", symptoms.cutUploads());
         }
         return ownership(versions(json, app.ref(), report.versions()), report);
     }

@@ -87,6 +87,9 @@ final class Delivery {
             still = still.plus(gap);
         }
         if (still.compareTo(limit()) >= 0) {
+            if (kind == Kind.MESSAGES || !connection.hasEndedOutput()) {
+                observer.deliveryCut();
+            }
             connection.resetOnClose(connection.peerWrote() && unread == 0);
             connection.close();
             return;

@@ -85,6 +85,9 @@ public interface Observer {
         return Duration.ofSeconds(10);
     }
 
+    /** The relay hangs up on an app that may not have finished with the delivery. */
+    default void deliveryCut() {}
+
     /** The delivery is over, or is no longer worth waiting for. It may be called more than once, before or after {@link #ended}. */
     default void deliveryEnded() {}
 

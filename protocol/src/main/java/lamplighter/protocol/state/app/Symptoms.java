@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param killedStops counts up to {@link #MOST_COUNTED}
  */
 public record Symptoms(
-        long version, int killedStops, @Nullable StoreTime lastKilled, boolean strayBytes, boolean unframedReplies) {
+        long version, int killedStops, @Nullable StoreTime lastKilled, boolean strayBytes, boolean unframedReplies, boolean cutUploads) {
     public static final int MOST_COUNTED = 100;
 
     public enum Kind {
@@ -19,13 +19,15 @@ public record Symptoms(
         /** It wrote past the end of a reply, on a connection that was to carry another request. */
         STRAY_BYTES,
         /** A reply had neither a length nor chunks. */
-        UNFRAMED_REPLY
+        UNFRAMED_REPLY,
+        /** The box hung up on it while it may have been storing what a client that has left had sent. */
+        CUT_UPLOAD
     }
 
     /** Those of another version are forgotten. To add the same again changes nothing, so a write may be repeated. */
     public static Symptoms adding(@Nullable Symptoms before, long version, Kind kind, StoreTime at) {
         Symptoms known =
-                before != null && before.version == version ? before : new Symptoms(version, 0, null, false, false);
+                before != null && before.version == version ? before : new Symptoms(version, 0, null, false, false, false);
         boolean isNewKill = kind == Kind.KILLED_STOP
                 && known.killedStops < MOST_COUNTED
                 && (known.lastKilled == null || known.lastKilled.epochMillis() < at.epochMillis());
@@ -34,6 +36,7 @@ public record Symptoms(
                 known.killedStops + (isNewKill ? 1 : 0),
                 isNewKill ? at : known.lastKilled,
                 known.strayBytes || kind == Kind.STRAY_BYTES,
-                known.unframedReplies || kind == Kind.UNFRAMED_REPLY);
+                known.unframedReplies || kind == Kind.UNFRAMED_REPLY,
+ known.cutUploads || kind == Kind.CUT_UPLOAD);
     }
 }
