@@ -46,6 +46,7 @@ final class App {
     private final Scheduler traffic;
     private final Runnable changed;
     private final Outcomes outcomes;
+    private final NextImage nextImage;
 
     private Phase phase = new Phase.Asleep();
     private Habits habits;
@@ -67,6 +68,7 @@ final class App {
         demand = new Demand(this, footprint, traffic);
         volume = new HeldVolume(box.volumes, tenure, traffic, this::volumeEnded);
         outcomes = new Outcomes(this, host);
+        nextImage = new NextImage(tenure.app(), versions, host);
         habits = box.habitsOf(Definition.NONE);
     }
 
@@ -169,6 +171,7 @@ final class App {
         boolean allowed = box.objectionTo(versions.settled()) == null;
         if (allowed) {
             bar = null;
+            nextImage.fetch();
         } else if (phase instanceof Phase.Queued) {
             barIfObjected(box.objectionTo(versions.next()));
         }
@@ -183,6 +186,9 @@ final class App {
     void tend(boolean hasRequests) {
         volume.tend(versions.settled());
         if (!isAwake()) {
+            if (!isWanted()) {
+                nextImage.forgetFailure();
+            }
             if (!outcomes.isPausingUnasked()) {
                 wantIfAlwaysOn();
                 wakeIfWanted();
@@ -192,7 +198,10 @@ final class App {
         } else if (phase instanceof Phase.Working(WatchedRun run)) {
             run.measure();
         } else if (phase instanceof Phase.Serving(WatchedRun run) && run.isReady()) {
-            if (!hasRequests && !mustStayAwake() && run.activity.isIdleFor(habits.idleTimeout())) {
+            if (!hasRequests
+                    && !mustStayAwake()
+                    && !nextImage.isOnItsWay()
+                    && run.activity.isIdleFor(habits.idleTimeout())) {
                 run.stop();
             } else if (!lapsed) {
                 run.tend();
@@ -345,7 +354,7 @@ final class App {
     }
 
     AwaitedImage awaitImage(Runnable imageChanged) {
-        return new AwaitedImage(tenure, versions.next(), host, imageChanged);
+        return new AwaitedImage(tenure, versions.next(), host, nextImage, imageChanged);
     }
 
     /** False if the box has no place for another run. */
@@ -447,6 +456,15 @@ final class App {
     }
 
     // From Starting or Serving to Asleep.
+
+    /** Goes on once a stop would keep no visitor waiting for an image that was set. One that does not serve gains nothing by waiting. */
+    void awaitNextImage(Runnable then) {
+        if (phase instanceof Phase.Serving && trouble() == null) {
+            nextImage.await(then);
+        } else {
+            then.run();
+        }
+    }
 
     /** Stops, and forgets its failures. Done once the run that it had is gone. */
     void stopThen(Runnable done) {

@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Urgency;
@@ -27,15 +28,17 @@ final class AwaitedImage {
     private final Scheduler traffic;
     private final Definition version;
     private final Preparer.@Nullable Fetch images;
+    private final NextImage ahead;
     private final Runnable changed;
     private Definition pinned;
     private State state = State.AT_HAND;
 
-    AwaitedImage(AppTenure tenure, Definition version, AppHost host, Runnable changed) {
+    AwaitedImage(AppTenure tenure, Definition version, AppHost host, NextImage ahead, Runnable changed) {
         Preparer preparer = host.preparer();
         this.tenure = tenure;
         traffic = host.traffic();
         this.version = version;
+        this.ahead = ahead;
         this.changed = changed;
         pinned = version;
         images = preparer == null ? null : preparer.images();
@@ -63,28 +66,34 @@ final class AwaitedImage {
     void fetch(Cores cores, Urgency urgency, Consumer<String> failed) {
         state = State.FETCHING;
         Runnable ended = cores.addFetch(version.imageSource());
-        requireNonNull(images)
-                .fetch(
-                        tenure.app(),
-                        version,
-                        urgency,
-                        found -> pinned = version.isIncomplete() ? found.complete(version) : version,
-                        failure -> {
-                            ended.run();
-                            if (failure.isPresent()) {
-                                become(State.ABSENT);
-                                failed.accept(failure.get());
-                            } else if (pinned.equals(version)) {
-                                become(State.AT_HAND);
-                            } else {
-                                tenure.pin(
-                                        pinned,
-                                        stored -> traffic.execute(() -> {
-                                            pinned = stored;
-                                            become(State.AT_HAND);
-                                        }));
-                            }
-                        });
+        Consumer<Optional<String>> fetched = failure -> {
+            ended.run();
+            if (failure.isPresent()) {
+                become(State.ABSENT);
+                failed.accept(failure.get());
+            } else if (pinned.equals(version)) {
+                become(State.AT_HAND);
+            } else {
+                tenure.pin(
+                        pinned,
+                        stored -> traffic.execute(() -> {
+                            pinned = stored;
+                            become(State.AT_HAND);
+                        }));
+            }
+        };
+        Optional<String> known = ahead.takeFailureOf(version);
+        if (known.isPresent()) {
+            traffic.execute(() -> fetched.accept(known));
+        } else {
+            requireNonNull(images)
+                    .fetch(
+                            tenure.app(),
+                            version,
+                            urgency,
+                            found -> pinned = version.isIncomplete() ? found.complete(version) : version,
+                            fetched);
+        }
     }
 
     private void become(State next) {

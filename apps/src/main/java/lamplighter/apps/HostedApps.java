@@ -426,6 +426,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void endRun(AppTenure app, Runnable done) {
+        whileOpen(app.tenure(), slotApps -> slotApps.endRun(app, done));
+    }
+
+    @Override
     public void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
         whileOpen(app.tenure(), slotApps -> slotApps.editVolume(app, volume, edit, done));
     }

@@ -44,6 +44,16 @@ final class NextVersion {
         return given().definition();
     }
 
+    /** Whether a version that was set is next, with another image than the one that has served. */
+    boolean bringsAnotherImage() {
+        Definition fallback = given().fallback();
+        return trial == null
+                && fallback != null
+                && !isFallingBack()
+                && settled().image().isPresent()
+                && !Objects.equals(fallback.digest(), settled().digest());
+    }
+
     private NextRun given() {
         return wanted(told) > wanted(stored) ? told : stored;
     }

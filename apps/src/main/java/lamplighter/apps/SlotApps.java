@@ -230,7 +230,7 @@ final class SlotApps {
         if (usage == null || usage.app.redefine(next)) {
             done.run();
         } else {
-            restart(app, done);
+            endRun(app, done);
         }
     }
 
@@ -370,6 +370,19 @@ final class SlotApps {
         if (usage == null) {
             done.run();
         } else {
+            usage.app.awaitNextImage(() -> {
+                if (app.tenure().isOpen()) {
+                    endRun(app, done);
+                }
+            });
+        }
+    }
+
+    void endRun(AppTenure app, Runnable done) {
+        AppUsage usage = apps.get(app);
+        if (usage == null) {
+            done.run();
+        } else {
             atQuietMoment(app, () -> usage.app.stopThen(done));
         }
     }
@@ -379,7 +392,7 @@ final class SlotApps {
         if (usage == null) {
             done.run();
         } else if (edit.replaces()) {
-            restart(app, () -> usage.app.volume.edit(volume, edit, done));
+            endRun(app, () -> usage.app.volume.edit(volume, edit, done));
         } else {
             usage.app.volume.edit(volume, edit, done);
         }

@@ -396,7 +396,7 @@ public final class TestCluster {
         }
 
         @Override
-        public void restart(AppTenure app, Runnable done) {
+        public void endRun(AppTenure app, Runnable done) {
             context.after(Duration.ofSeconds(2), () -> {
                 restarted.add(app.app().name());
                 done.run();

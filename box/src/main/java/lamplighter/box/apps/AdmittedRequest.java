@@ -1,6 +1,5 @@
 package lamplighter.box.apps;
 
-import lamplighter.protocol.state.app.Symptoms;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
@@ -20,6 +19,7 @@ import lamplighter.apps.AppRequest;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.Route;
+import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.runner.sockets.HeldSockets;
 import lamplighter.runner.sockets.ReplyWriter;

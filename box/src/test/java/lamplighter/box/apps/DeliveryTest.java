@@ -1,6 +1,5 @@
 package lamplighter.box.apps;
 
-import lamplighter.protocol.state.app.Symptoms;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Scanner;
+import lamplighter.protocol.state.app.Symptoms;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

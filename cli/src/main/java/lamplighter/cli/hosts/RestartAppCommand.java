@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
         name = "restart",
         description = {
             "Stops one app, so that its next request starts its current code.",
-            "Its requests in flight finish, and new ones wait. Other apps, also those of its slot, keep running."
+            "Its requests in flight finish, and new ones wait. Other apps, also those of its slot, keep running.",
+            "If an image was set, the app serves until its box has fetched that."
         },
         footer = "%nExample:%n  lamplighter apps restart shop")
 final class RestartAppCommand extends AppCommand {

@@ -90,7 +90,10 @@ final class ShowAppCommand extends AppCommand {
                     "Unframed replies", version + " sends neither a length nor chunks, so a cut reply can look whole");
         }
         if (seen.cutUploads()) {
-            table.row("Cut uploads", version + " was hung up on after a sender had left; that loses what it had yet to store, and is harmless to a stream");
+            table.row(
+                    "Cut uploads",
+                    version
+                            + " was hung up on after a sender had left; that loses what it had yet to store, and is harmless to a stream");
         }
     }
 

@@ -66,7 +66,7 @@ public final class AppJson {
                     .put("last_killed", Objects.toString(symptoms.lastKilled(), null))
                     .put("stray_bytes", symptoms.strayBytes())
                     .put("unframed_replies", symptoms.unframedReplies())
-.put("cut_uploads", symptoms.cutUploads());
+                    .put("cut_uploads", symptoms.cutUploads());
         }
         return ownership(versions(json, app.ref(), report.versions()), report);
     }

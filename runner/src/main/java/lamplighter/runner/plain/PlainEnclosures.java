@@ -1,7 +1,7 @@
 package lamplighter.runner.plain;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
+
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.Signal;
 import lamplighter.runner.process.ProcessGroups;
@@ -32,7 +33,8 @@ public final class PlainEnclosures implements Enclosures {
 
     /** It reads every process of the machine. */
     public static List<Integer> processesOf(long group) {
-        // The JDK's own list begins again whenever it finds more processes than the last time, which can go on for minutes.
+        // The JDK's own list begins again whenever it finds more processes than the last time, which can go on for
+        // minutes.
         return Stream.of(requireNonNull(new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)))))
                 .map(Integer::valueOf)
                 .filter(pid -> ProcessStat.of(pid)

@@ -98,8 +98,13 @@ public interface Apps {
     }
 
     /** Ends the app's run, if it has one, and no other app's. Done once no run from before this call can serve. */
-    default void restart(AppTenure app, Runnable done) {
+    default void endRun(AppTenure app, Runnable done) {
         done.run();
+    }
+
+    /** The same, but the run serves until the box has fetched an image that was set for the next. */
+    default void restart(AppTenure app, Runnable done) {
+        endRun(app, done);
     }
 
     /**

@@ -173,11 +173,16 @@ final class Handover {
             takerWait.end();
         } else if (!takerWait.isOver()
                 && reason.urgent()
-                && (takerWait.hasLasted(reason.patience()) || ownership.mustStopNow())) {
+                && (takerWait.hasLasted(reason.patience()) || ownership.mustStopWithin(Duration.ZERO))) {
             context.report(
                     Event.HANDOVER_PUT_OFF,
                     "slot %d can wait no longer for %s".formatted(holding.slot(), takerWait.describe()));
             takerWait.end();
+        } else if (reason.urgent()
+                && (takerWait.hasLasted(reason.patience().dividedBy(2))
+                        || ownership.mustStopWithin(
+                                ownership.apps().prepareLead().dividedBy(2)))) {
+            takerWait.becomeLate();
         }
         return !takerWait.isOver();
     }

@@ -87,7 +87,7 @@ final class HeldDefinitions {
             } else if (versions.mayRun()) {
                 ownership.apps().redefine(app, NextRun.of(versions), done);
             } else {
-                ownership.apps().restart(app, done);
+                ownership.apps().endRun(app, done);
             }
         });
     }

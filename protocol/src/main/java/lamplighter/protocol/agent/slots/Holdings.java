@@ -275,7 +275,9 @@ public final class Holdings {
                 : new Readiness(
                         standingHeirs.stated(),
                         preparation.stated(),
-                        takerWaits().flatMap(wait -> wait.stated().stream()).toList());
+                        takerWaits()
+                                .flatMap(wait -> wait.stated(standingHeirs::readyFor).stream())
+                                .toList());
     }
 
     private Stream<TakerWait> takerWaits() {
@@ -707,8 +709,9 @@ public final class Holdings {
         }
 
         @Override
-        public boolean mustStopNow() {
-            return askedToStopAt != null && context.elapsed(askedToStopAt, apps.prepareLead());
+        public boolean mustStopWithin(Duration span) {
+            return askedToStopAt != null
+                    && context.elapsed(askedToStopAt, apps.prepareLead().minus(span));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package lamplighter.protocol.agent.slots;
 
+import java.time.Duration;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -42,8 +43,8 @@ interface OwnershipContext {
 
     Mover mover();
 
-    /** Whether the agent is shutting down, and has waited for its takers for as long as it may. */
-    boolean mustStopNow();
+    /** Whether the agent is shutting down, and may wait for its takers no longer than that. */
+    boolean mustStopWithin(Duration span);
 
     Trials trials();
 

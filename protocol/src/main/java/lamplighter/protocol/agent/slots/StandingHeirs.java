@@ -79,6 +79,11 @@ final class StandingHeirs {
         return stated;
     }
 
+    /** The number of the member that has the slot's images, or 0. */
+    int readyFor(int slot) {
+        return ready.getOrDefault(slot, 0);
+    }
+
     /** After each beat. */
     void review() {
         awake = awakeSlots();

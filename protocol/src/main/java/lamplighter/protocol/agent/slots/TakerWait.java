@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -49,6 +50,7 @@ final class TakerWait {
     private Readiness.@Nullable Arriving said;
     private @Nullable LocalTick turn;
     private boolean saysNothing;
+    private boolean isLate;
     private boolean over;
     private LocalTick reportedAt = LocalTick.LONG_AGO;
 
@@ -123,11 +125,25 @@ final class TakerWait {
                 .toList();
     }
 
-    /** What to tell operators, if it lasts. */
-    Optional<Readiness.Waiting> stated() {
-        return over || !context.elapsed(began, NEWS_AFTER)
-                ? Optional.empty()
-                : Optional.of(new Readiness.Waiting(slot, describe()));
+    /** Half of the time that the slot has is gone. The rest is for its standing heir. */
+    void becomeLate() {
+        isLate = true;
+    }
+
+    /** What to tell operators and wardens, if it lasts. */
+    Optional<Readiness.Waiting> stated(IntUnaryOperator readyHeirOf) {
+        int standing = readyHeirOf.applyAsInt(slot);
+        boolean givesUp = isLate
+                && standing != 0
+                && standing != taker.number()
+                && !unprepared().isEmpty();
+        return isNews()
+                ? Optional.of(new Readiness.Waiting(slot, describe(), givesUp ? taker.box() : null))
+                : Optional.empty();
+    }
+
+    private boolean isNews() {
+        return !over && hasLasted(NEWS_AFTER);
     }
 
     String describe() {
@@ -179,13 +195,9 @@ final class TakerWait {
     }
 
     private void report() {
-        if (context.elapsed(reportedAt, REPORT_EVERY)) {
-            stated().ifPresent(waiting -> {
-                reportedAt = context.now();
-                context.report(
-                        Event.HANDOVER_PUT_OFF,
-                        "serving slot %d while waiting for %s".formatted(slot, waiting.awaits()));
-            });
+        if (isNews() && context.elapsed(reportedAt, REPORT_EVERY)) {
+            reportedAt = context.now();
+            context.report(Event.HANDOVER_PUT_OFF, "serving slot %d while waiting for %s".formatted(slot, describe()));
         }
     }
 }

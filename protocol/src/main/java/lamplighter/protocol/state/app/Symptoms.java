@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param killedStops counts up to {@link #MOST_COUNTED}
  */
 public record Symptoms(
-        long version, int killedStops, @Nullable StoreTime lastKilled, boolean strayBytes, boolean unframedReplies, boolean cutUploads) {
+        long version,
+        int killedStops,
+        @Nullable StoreTime lastKilled,
+        boolean strayBytes,
+        boolean unframedReplies,
+        boolean cutUploads) {
     public static final int MOST_COUNTED = 100;
 
     public enum Kind {
@@ -26,8 +31,9 @@ public record Symptoms(
 
     /** Those of another version are forgotten. To add the same again changes nothing, so a write may be repeated. */
     public static Symptoms adding(@Nullable Symptoms before, long version, Kind kind, StoreTime at) {
-        Symptoms known =
-                before != null && before.version == version ? before : new Symptoms(version, 0, null, false, false, false);
+        Symptoms known = before != null && before.version == version
+                ? before
+                : new Symptoms(version, 0, null, false, false, false);
         boolean isNewKill = kind == Kind.KILLED_STOP
                 && known.killedStops < MOST_COUNTED
                 && (known.lastKilled == null || known.lastKilled.epochMillis() < at.epochMillis());
@@ -37,6 +43,6 @@ public record Symptoms(
                 isNewKill ? at : known.lastKilled,
                 known.strayBytes || kind == Kind.STRAY_BYTES,
                 known.unframedReplies || kind == Kind.UNFRAMED_REPLY,
- known.cutUploads || kind == Kind.CUT_UPLOAD);
+                known.cutUploads || kind == Kind.CUT_UPLOAD);
     }
 }

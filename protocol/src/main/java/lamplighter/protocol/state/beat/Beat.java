@@ -146,6 +146,15 @@ public record Beat(
                             .toList();
         }
 
+        /** Its own slots that should go to their standing heirs. */
+        public List<Readiness.Waiting> withSlowTakers() {
+            return readiness == null
+                    ? List.of()
+                    : readiness.waiting().stream()
+                            .filter(slot -> slot.slowTaker() != null)
+                            .toList();
+        }
+
         public Load numbered(int itsNews) {
             return new Load(
                     slots,

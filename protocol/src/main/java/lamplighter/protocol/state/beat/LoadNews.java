@@ -38,7 +38,10 @@ public final class LoadNews {
                 load.usage(),
                 load.starts(),
                 load.kept(),
-                load.unprepared().stream().map(Readiness.Arriving::slot).toList(),
+                Stream.concat(
+                                load.unprepared().stream().map(Readiness.Arriving::slot),
+                                load.withSlowTakers().stream().map(Readiness.Waiting::slot))
+                        .toList(),
                 load.troubleWithKeys()));
     }
 

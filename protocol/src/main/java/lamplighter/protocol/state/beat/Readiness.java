@@ -37,6 +37,9 @@ public record Readiness(
     @JsonPropertyOrder({"app", "version"})
     public record Prepared(AppId app, long version) {}
 
-    /** @param awaits in words that follow "waiting for" */
-    public record Waiting(int slot, String awaits) {}
+    /**
+     * @param awaits in words that follow "waiting for"
+     * @param slowTaker that box, if the slot cannot wait for it much longer, and has a standing heir that is ready
+     */
+    public record Waiting(int slot, String awaits, @Nullable String slowTaker) {}
 }

@@ -60,13 +60,16 @@ public final class Loads {
         if (before != null && lacksRoom(before)) {
             full.put(member.number(), true, FULL_FOR);
         }
-        load.starts().turnedAway().stream().filter(Starts.TurnedAway::noRoom).forEach(app -> avoid(app.slot(), member));
-        load.unprepared().forEach(arriving -> avoid(arriving.slot(), member));
+        load.starts().turnedAway().stream()
+                .filter(Starts.TurnedAway::noRoom)
+                .forEach(app -> avoid(app.slot(), member.box()));
+        load.unprepared().forEach(arriving -> avoid(arriving.slot(), member.box()));
+        load.withSlowTakers().forEach(waiting -> avoid(waiting.slot(), Objects.requireNonNull(waiting.slowTaker())));
     }
 
-    private void avoid(int slot, Member member) {
+    private void avoid(int slot, String box) {
         Recent<String, Boolean> boxes = Objects.requireNonNullElseGet(avoided.get(slot), () -> new Recent<>(clock));
-        boxes.put(member.box(), true, AVOIDED_FOR);
+        boxes.put(box, true, AVOIDED_FOR);
         avoided.put(slot, boxes, AVOIDED_FOR);
     }
 
@@ -156,7 +159,7 @@ public final class Loads {
                 .orElse(0);
     }
 
-    private static int standingHeirIn(Beat.Load load, int slot) {
+    static int standingHeirIn(Beat.Load load, int slot) {
         Readiness readiness = load.readiness();
         return readiness == null ? 0 : readiness.standingHeirs().getOrDefault(slot, 0);
     }

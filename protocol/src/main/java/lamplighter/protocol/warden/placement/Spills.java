@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
@@ -41,6 +43,7 @@ public final class Spills {
                 }
             }
             load.unprepared().forEach(arriving -> findAnotherTaker(step, owner, arriving));
+            load.withSlowTakers().forEach(waiting -> sendToStandingHeir(step, owner, waiting));
             if (owner.state() == BoxState.SERVING
                     && !step.placement.fitness.leaving().contains(owner.number())) {
                 load.kept().stream()
@@ -68,6 +71,24 @@ public final class Spills {
                     seat -> !need.avoids().contains(seat.member.box()) && seat.hasRoom(need.cost(), Placement.ROOM),
                     "that their heirs could not prepare");
         }
+    }
+
+    /** Only there, since any other box would begin the fetch again. */
+    private static void sendToStandingHeir(Step step, Member owner, Readiness.Waiting waiting) {
+        int slot = waiting.slot();
+        Member taker = step.placement.roster.named(requireNonNull(waiting.slowTaker()));
+        if (taker == null
+                || step.isOver()
+                || step.slotsOf(taker).noneMatch(given -> given == slot)
+                || !step.knows(taker)) {
+            return;
+        }
+        int standing = Loads.standingHeirIn(step.placement.loads.of(owner), slot);
+        Need need = step.placement.need(slot);
+        step.send(
+                need,
+                seat -> seat.member.number() == standing && seat.hasRoom(need.cost(), Placement.ROOM),
+                "that cannot wait for their heirs to prepare");
     }
 
     private static void move(Step step, Balancer balancer, Member owner, Starts.TurnedAway app) {

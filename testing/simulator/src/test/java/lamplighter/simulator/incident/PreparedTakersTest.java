@@ -29,6 +29,7 @@ import org.opentest4j.MultipleFailuresError;
 class PreparedTakersTest extends ImageIncident {
     private static final Settings UNBALANCED = Settings.DEFAULT.withRebalance(false);
     private static final double SLOW = 70;
+    private static final String QUIET = "late.test";
 
     private final List<String> log = new ArrayList<>();
 
@@ -48,12 +49,7 @@ class PreparedTakersTest extends ImageIncident {
 
     @Test
     void andForAnAppOfTheSlotThatWakesMeanwhile() {
-        BoxMachine owner = openAlone(1, 1);
-        String late = "late.test";
-        complete(fleet.operator().add(List.of(new Assignment(late, null)), false));
-        complete(fleet.operator()
-                .change(new DefinitionCommand(
-                        DefinitionCommand.Verb.DEPLOY, late, Map.of("image", "late:GOOD", "idle-timeout", "5s"))));
+        BoxMachine owner = openWithQuietApp();
         runUntil(() -> runsOn(owner).size() == 1);
         BoxMachine taker = join(() -> fleet.registry().slow(seconds(SLOW), FOR_GOOD));
 
@@ -62,7 +58,7 @@ class PreparedTakersTest extends ImageIncident {
 
         while (runsOn(taker).size() < 2) {
             long sentAt = fleet.world().now();
-            assertThat(await(send(late, false))).isInstanceOf(Answer.Served.class);
+            assertThat(await(send(QUIET, false))).isInstanceOf(Answer.Served.class);
             assertThat(secondsSince(sentAt)).isLessThan(2);
             runFor(1);
         }
@@ -128,9 +124,6 @@ class PreparedTakersTest extends ImageIncident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/shutdown-waits-for-a-slow-taker.md",
-            withExceptions = MultipleFailuresError.class)
     void soDoThoseOfABoxThatMustStopBeforeItsTakerIsReady() {
         openWithImages(3, 6, 6, UNBALANCED);
         BoxMachine owner = owner();
@@ -139,7 +132,8 @@ class PreparedTakersTest extends ImageIncident {
         owner.terminate(() -> {});
         runFor(200);
 
-        assertSoftly(bug -> bug.assertThat(failures).isEmpty());
+        assertThat(runsOn(owner)).isEmpty();
+        nobodyWaitedForAFetch();
     }
 
     @Test
@@ -236,20 +230,89 @@ class PreparedTakersTest extends ImageIncident {
         nobodyWaitedForAFetch();
     }
 
-    /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/set-image-is-fetched-after-the-stop.md",
-            withExceptions = MultipleFailuresError.class)
     void aRestartWaitsForAnImageThatWasSet() {
         openAlone(1, 1);
         fleet.registry().slow(seconds(SLOW), FOR_GOOD);
         complete(set(SHOP, "next:GOOD"));
 
-        var _ = fleet.operator().restartApp(SHOP);
+        Command restart = fleet.operator().restartApp(SHOP);
         runFor(2 * SLOW);
 
-        assertSoftly(bug -> bug.assertThat(longestWait).isLessThan(2));
+        nobodyWaitedForAFetch();
+        assertThat(restart.wasRefusedWith("but still will be"))
+                .as("it waits for less than the fetch takes")
+                .isTrue();
+        assertThat(runsOn(owner()).getFirst().definition().image()).contains("next:GOOD");
+    }
+
+    @Test
+    void andFallsBackAtOnceIfTheRegistryHangsOnIt() {
+        BoxMachine owner = openAlone(1, 1);
+        List<RunTenure> before = runsOn(owner);
+        fleet.registry().slow(seconds(SLOW), FOR_GOOD);
+        fleet.registry().goAway(FOR_GOOD);
+        complete(set(SHOP, "next:GOOD"));
+
+        var _ = fleet.operator().restartApp(SHOP);
+        runFor(3 * SLOW);
+
+        nobodyWaitedForAFetch();
+        assertThat(runsOn(owner)).hasSize(1).doesNotContainAnyElementsOf(before);
+    }
+
+    @Test
+    void anAppStaysAwakeUntilItsBoxHasTheImageThatWasSet() {
+        BoxMachine owner = openWithQuietApp();
+        fleet.registry().slow(seconds(SLOW), FOR_GOOD);
+        complete(set(QUIET, "next:GOOD"));
+        runUntil(() -> runsOn(owner).size() == 1);
+
+        assertThat(secondsToWakeQuietApp()).isLessThan(2);
+    }
+
+    @Test
+    void oneThatSleepsHasItFetchedAtOnce() {
+        setImageOfSleepingApp();
+        runFor(SLOW + 10);
+
+        assertThat(secondsToWakeQuietApp()).isLessThan(2);
+    }
+
+    /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/set-image-is-fetched-after-the-stop.md",
+            withExceptions = MultipleFailuresError.class)
+    void andAWakeMeanwhileDoesNotWaitForIt() {
+        setImageOfSleepingApp();
+
+        double waited = secondsToWakeQuietApp();
+
+        assertSoftly(bug -> bug.assertThat(waited).isLessThan(2));
+    }
+
+    private void setImageOfSleepingApp() {
+        BoxMachine owner = openWithQuietApp();
+        runUntil(() -> runsOn(owner).size() == 1);
+        fleet.registry().slow(seconds(SLOW), FOR_GOOD);
+        complete(set(QUIET, "next:GOOD"));
+    }
+
+    /** Nobody visits it. */
+    private BoxMachine openWithQuietApp() {
+        BoxMachine owner = openAlone(1, 1);
+        complete(fleet.operator().add(List.of(new Assignment(QUIET, null)), false));
+        complete(fleet.operator()
+                .change(new DefinitionCommand(
+                        DefinitionCommand.Verb.DEPLOY, QUIET, Map.of("image", "late:GOOD", "idle-timeout", "5s"))));
+        return owner;
+    }
+
+    private double secondsToWakeQuietApp() {
+        long sentAt = fleet.world().now();
+        Answer answer = await(send(QUIET, false));
+        return answer instanceof Answer.Served ? secondsSince(sentAt) : Double.POSITIVE_INFINITY;
     }
 
     @Test

@@ -1,0 +1,80 @@
+package lamplighter.apps;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches an image that was set for an app's next run, so that the run which serves need not end before it is here (rule 19). */
+final class NextImage {
+    private final AppRef app;
+    private final NextVersion versions;
+    private final AppHost host;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private @Nullable Definition fetching;
+    private @Nullable Failure failed;
+
+    private record Failure(Definition version, String why) {}
+
+    NextImage(AppRef app, NextVersion versions, AppHost host) {
+        this.app = app;
+        this.versions = versions;
+        this.host = host;
+    }
+
+    boolean isOnItsWay() {
+        return fetching != null;
+    }
+
+    /** One fetch at a time. If another image is set meanwhile, that follows. */
+    void fetch() {
+        Preparer preparer = host.preparer();
+        if (fetching == null && preparer != null && versions.bringsAnotherImage()) {
+            failed = null;
+            fetching = versions.settled();
+            preparer.fetchForDeploy(app, fetching, this::ended);
+        }
+    }
+
+    /** Goes on once the image is here, or cannot be had. */
+    void await(Runnable then) {
+        waiting.add(then);
+        fetch();
+        release();
+    }
+
+    /** A fetch that a restart waited for in vain counts as its start's, which would otherwise wait as long again, in the dark. */
+    Optional<String> takeFailureOf(Definition version) {
+        Optional<String> why = Optional.ofNullable(failed)
+                .filter(one -> one.version().startsAs(version))
+                .map(Failure::why);
+        forgetFailure();
+        return why;
+    }
+
+    void forgetFailure() {
+        failed = null;
+    }
+
+    private void ended(Optional<String> failure) {
+        Definition version = requireNonNull(fetching);
+        fetching = null;
+        failure.ifPresent(why -> host.events().notPrepared(app.name(), why));
+        if (!version.startsAs(versions.settled())) {
+            fetch();
+        } else if (failure.isPresent() && !waiting.isEmpty()) {
+            failed = new Failure(version, failure.get());
+        }
+        release();
+    }
+
+    private void release() {
+        while (fetching == null && !waiting.isEmpty()) {
+            waiting.removeFirst().run();
+        }
+    }
+}
