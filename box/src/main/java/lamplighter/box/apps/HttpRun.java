@@ -239,10 +239,10 @@ public final class HttpRun implements AppRun, RunListener {
         return address.contains("@") && !gone ? launcher.wrongPortOf(id, address) : "";
     }
 
-    /** Requests that wait for a connection to a run may outlast it. */
+    /** A kept connection was {@linkplain #check checked} as it was made, and cannot pass to whoever takes the port. */
     @Override
     public boolean stillListens() {
-        return !gone && launcher.listenerIsUnchanged(id);
+        return !gone && (reuses || launcher.listenerIsUnchanged(id));
     }
 
     @Override
