@@ -302,8 +302,10 @@ class LeftoversIT {
         private static final long serialVersionUID = 1;
     }
 
-    @Test
-    void aProgramThatTakesThePortOfALiveAppGetsNoRequest() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"keep-alive=off", "keep-alive=on"})
+    void aProgramThatTakesThePortOfALiveAppGetsNoRequest(String setting) throws Exception {
+        cluster.ok("apps", "set", "shop.test", setting);
         Path app = script("app", "./probe.py & exec sleep 600");
         String[] flags = probe.boxFlags();
         flags[0] = "--app-command=" + app;
