@@ -34,6 +34,9 @@ The plan had been a PID namespace for each run. That needs root, and changes the
 
 **Costs.** Those two calls wait for a thread of the guard's, and [a signal can interrupt that wait](signal-interrupts-setpgid.md). An app cannot add a seccomp listener of its own, since Linux allows one. Each living group takes two descriptors, up to 4,096 groups.
 
-**Left.** A driver's daemon inherits no filter from the guard. The filter lets a `setpgid` pass that names a process, does not know the calls of a 32-bit program, and is refused beneath a manager that has a listener. The guard's looks remain for those.
+**Left.** A driver's daemon inherits no filter from the guard. The filter lets a `setpgid` pass that names a process, and is refused beneath a manager that has a listener. The guard's looks remain for those.
 
-**Tests.** `LeftoversIT.evenADaemonThatHasOnlyJustStarted`, as root and not. The tests of the other ways to kill a daemon need one that is not tied, so their boxes now run beneath a listener. So does `andOneThatTheGuardCannotHearOf`, which is expected to fail.
+That is no proof that it cannot be fixed. Beside a PID namespace, a BPF program on the kernel's path out of the freezer could kill each process that thaws past its box's deadline.
+It would cover drivers too. It was not built: it takes root, hooks a function that is no stable interface, and runs for every process of the machine.
+
+**Tests.** `GroupFilterTest` has 32-bit programs. `LeftoversIT.evenADaemonThatHasOnlyJustStarted`, as root and not. The tests of the other ways to kill a daemon need one that is not tied, so their boxes now run beneath a listener. So does `andOneThatTheGuardCannotHearOf`, which is expected to fail.

@@ -27,6 +27,9 @@ public final class GroupFilter {
     private static final int NATIVE = IS_ARM ? 0xC00000B7 : 0xC000003E;
     private static final int SETSID = IS_ARM ? 157 : 112;
     private static final int SETPGID = IS_ARM ? 154 : 109;
+    private static final int NATIVE_32 = IS_ARM ? 0x40000028 : 0x40000003;
+    private static final int SETSID_32 = 66;
+    private static final int SETPGID_32 = 57;
 
     private static final int PR_SET_NO_NEW_PRIVS = 38;
     private static final int FLAG_NEW_LISTENER = 8;
@@ -53,10 +56,14 @@ public final class GroupFilter {
         int listener = Seccomp.install(
                 FLAG_NEW_LISTENER,
                 load(Seccomp.ARCHITECTURE),
-                ifEqual(NATIVE, 0, 6),
+                ifEqual(NATIVE, 0, 3),
                 load(Seccomp.CALL),
-                ifEqual(SETSID, 3, 0),
-                ifEqual(SETPGID, 0, 3),
+                ifEqual(SETSID, 7, 0),
+                ifEqual(SETPGID, 4, 7),
+                ifEqual(NATIVE_32, 0, 6),
+                load(Seccomp.CALL),
+                ifEqual(SETSID_32, 3, 0),
+                ifEqual(SETPGID_32, 0, 3),
                 load(Seccomp.FIRST_ARGUMENT),
                 ifEqual(0, 0, 1),
                 answer(RET_USER_NOTIF),
