@@ -92,6 +92,7 @@ final class FakeFleet implements Fleet {
                 null,
                 null,
                 null,
+                null,
                 Format.NEWEST);
     }
 

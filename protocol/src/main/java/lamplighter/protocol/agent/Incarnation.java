@@ -422,7 +422,7 @@ final class Incarnation {
         @Override
         public Beat compose(long sequence) {
             strikes.review(lease.runsOnBeats(), follower.roster(), self != null);
-            return composer.compose(
+            Beat beat = composer.compose(
                     sequence,
                     self,
                     condition.state(
@@ -431,10 +431,14 @@ final class Incarnation {
                             edgeSessions.standing(),
                             holdings != null && holdings.isBehind(beatWriter.steadySince())),
                     strikes.stated(),
-                    holdings == null ? Beat.Load.NONE.with(composer.vacancy.sequences()) : holdings.loadFor(sequence),
+                    holdings == null ? Beat.Load.NONE.with(composer.vacancy.sequences()) : holdings.load(),
                     vouching.beatSent(),
                     closingLead(),
                     new KnownFormats(apps.newestFormat(), edgeSessions.olderEdges()));
+            if (holdings != null) {
+                holdings.beatSent(beat);
+            }
+            return beat;
         }
 
         @Override

@@ -68,6 +68,7 @@ final class Routes {
                 wentBack.accept(refutation);
                 continue;
             }
+            seen.noteClaim(held);
             Entry known = routes.get(held.slot());
             if (known != null
                     && known.generation() == held.generation()

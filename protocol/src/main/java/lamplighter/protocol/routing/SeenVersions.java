@@ -15,7 +15,7 @@ import lamplighter.protocol.state.roster.Sequences;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest version of each binding that a visitor has had a reply from, through this edge (rule 3).
+ * The newest version of each binding that this edge has seen, in a reply to a visitor or in a box's word of its claim (rule 3).
  *
  * <p>A box can confirm a commit and die before any beat tells of it. If the store then forgets that write, the bucket looks as if it
  * had never been made, and only the edge that carried the reply knows better. It tells the heir before the claim, and checks each
@@ -47,6 +47,13 @@ final class SeenVersions {
         }
     }
 
+    /** A first heir may serve, and die, before any beat tells of its claim. */
+    void noteClaim(ToEdge.Held held) {
+        if (held.claim() != null) {
+            note(held.slot(), new BindingVersion(held.generation(), held.claim()));
+        }
+    }
+
     /** Call it with each roster, before any box is heard. What an earlier run saved holds only until a recovery. */
     void rosterRead() {
         RosterHead head = follower.head();
@@ -72,13 +79,13 @@ final class SeenVersions {
         return Sequences.of(follower.roster().floor(), sequences);
     }
 
-    /** Proof that the slot was claimed from an older version than a visitor has seen, or null. */
+    /** Proof that the slot was claimed from an older version than this edge has seen, or null. */
     @Nullable
     String refute(ToEdge.Held held) {
         BindingVersion seen = sinceRecovery(held.slot());
         Long claim = held.claim();
         return seen != null && claim != null && held.generation() > seen.generation() && claim <= seen.sequence()
-                ? "%s went back from write %d, which a visitor had seen, and was claimed"
+                ? "%s went back from write %d, which an edge had seen, and was claimed"
                         .formatted(Binding.key(held.slot()), seen.sequence())
                 : null;
     }

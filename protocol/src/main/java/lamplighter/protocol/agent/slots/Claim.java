@@ -1,5 +1,6 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -17,6 +18,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.Orphan;
 import lamplighter.protocol.state.budget.Job;
 import lamplighter.protocol.state.budget.Priority;
 import lamplighter.protocol.state.cluster.Deadlines;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * the time that the owner leaves. If the binding has changed since, its write is refused, and it starts again.
  *
  * <p>A binding that looks free may have gone back. So it is compared with the {@link PeerSequences} of the boxes that may have held it.
+ * An {@link Orphan}'s first heir may hold it without having said so, and is waited for.
  *
  * <p>A write is repeated until settled even if the box stops being the heir meanwhile, or it could own a slot unawares.
  */
@@ -58,6 +61,7 @@ final class Claim {
     /** Fewer may be bad luck, or have waited for their turns. */
     static final int COPIES_IN_VAIN = 4;
 
+    private static final Duration BETWEEN_CHECKS_OF_RIVAL = Duration.ofMillis(50);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
     /** Longer than a usual handover, and well within the time for which a beat tells of a release. */
@@ -85,6 +89,9 @@ final class Claim {
     private CompletableFuture<Void> peerHeard = Futures.done();
 
     private int peerAsked;
+    private CompletableFuture<Void> rivalHeardOut = Futures.done();
+    private int rivalAsked;
+    private boolean isFirstHeirs;
     private @Nullable LocalTick awaitsReleaseSince;
 
     private boolean queuedAsStandby;
@@ -128,6 +135,11 @@ final class Claim {
             peerHeard =
                     CompletableFuture.allOf(peerHeard, ownership.reads().peers().ask(peer));
         }
+    }
+
+    /** Whether its last write was made as an orphan's first heir. */
+    boolean isFirstHeirs() {
+        return isFirstHeirs;
     }
 
     /** How many it expects to make. */
@@ -308,12 +320,38 @@ final class Claim {
         if (heir != null && !isHeir(ownership.self())) {
             ask(heir);
         }
+        Member rival = Orphan.of(current, ownership.roster())
+                .flatMap(orphan -> orphan.rivalOf(ownership.self()))
+                .orElse(null);
+        if (rival != null && rival.number() != rivalAsked) {
+            rivalAsked = rival.number();
+            rivalHeardOut = ownership.reads().peers().hearOut(rival);
+            peerHeard =
+                    CompletableFuture.allOf(peerHeard, ownership.reads().peers().ask(rival));
+        }
         if (!peerHeard.isDone()) {
             Futures.then(context.scheduler(), peerHeard, _ -> write(current, tag, now, epoch, job));
         } else if (current.ownersSequence() < ownership.reads().peers().reached(slot)) {
             read(job);
+        } else if (rival != null && !rivalHeardOut.isDone()) {
+            callingSince = null;
+            blockedBy = null;
+            requestsLeft = 0;
+            ownership.preparation().expect(requireNonNull(current.owner()), slot, current);
+            awaitRival(
+                    rival.asOwner(),
+                    next -> write(current, tag, ownership.follower().storeNow(), epoch, next));
+            job.end();
         } else {
             send(current, tag, now, epoch, job);
+        }
+    }
+
+    private void awaitRival(Owner rival, Consumer<Job> write) {
+        if (rivalHeardOut.isDone() || ownership.roster().hasLeft(rival)) {
+            queue(1, write);
+        } else {
+            retry = context.after(BETWEEN_CHECKS_OF_RIVAL, () -> awaitRival(rival, write));
         }
     }
 
@@ -324,6 +362,9 @@ final class Claim {
                 .claim(ownership.self(), ownership.roster(), cause(current), now)
                 .finish();
         claimed = next.generation();
+        isFirstHeirs = Orphan.of(current, ownership.roster())
+                .filter(orphan -> orphan.isFirstHeir(ownership.self()))
+                .isPresent();
         disowned = false;
         if (current.owner() != null) {
             ownership.preparation().expect(current.owner(), slot, current);

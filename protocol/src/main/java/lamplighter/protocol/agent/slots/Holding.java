@@ -91,7 +91,7 @@ public final class Holding implements Tenure {
     private volatile Binding binding;
     private volatile Phase phase = Phase.OPEN;
     private volatile boolean mayWake;
-    private volatile boolean isClaimTold;
+    private volatile boolean mayServeClaim;
     private volatile LocalTick currentAt = LocalTick.LONG_AGO;
     private volatile LocalTick wantedCurrentAt = LocalTick.LONG_AGO;
     private Riders riders = Riders.AWAITED;
@@ -153,7 +153,7 @@ public final class Holding implements Tenure {
     Holding(OwnershipContext ownership, Saved saved) {
         this(ownership, saved.binding(), saved.tag(), saved.readUnderEpoch());
         mayWake = saved.mayWake();
-        isClaimTold = true;
+        mayServeClaim = true;
         toldToLook = saved.toldToLook();
         saved.apps().forEach(app -> apps.put(app.app().id(), new HeldApp(ownership, this, app)));
         if (saved.schedules() != null) {
@@ -180,7 +180,7 @@ public final class Holding implements Tenure {
     /** Whether it is open, and has begun no order but fences. Sign-ups may never let those run out, and the next agent can begin one again. */
     boolean isSteady() {
         return isOpen()
-                && isClaimTold
+                && mayServeClaim
                 && binding.orders().stream().allMatch(order -> order instanceof Order.Fence || orders.mustWait(order));
     }
 
@@ -242,7 +242,7 @@ public final class Holding implements Tenure {
     }
 
     public boolean mayWake() {
-        return isClaimTold && mayWake;
+        return mayServeClaim && mayWake;
     }
 
     /** False while an earlier owner may still be serving the slot, cut off with its witnesses. */
@@ -251,9 +251,9 @@ public final class Holding implements Tenure {
     }
 
     /** See {@link UntoldClaims}. */
-    void claimTold() {
+    void claimMayBeServed() {
         if (phase != Phase.OVER) {
-            isClaimTold = true;
+            mayServeClaim = true;
             ownership.admissionChanged(this);
             ownership.preparation().wakeDue();
             proceed();

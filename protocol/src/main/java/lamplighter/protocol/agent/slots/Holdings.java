@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -235,10 +237,9 @@ public final class Holdings {
         return claims.values().stream().anyMatch(claim -> claim.requestsLeft() > 0);
     }
 
-    /** For the beat of that number, which is about to be sent. */
-    public Beat.Load loadFor(long beat) {
+    /** It has the {@link #load} as it is now. */
+    public void beatSent(Beat beat) {
         untold.beatSent(beat);
-        return load();
     }
 
     public Beat.Load load() {
@@ -598,15 +599,15 @@ public final class Holdings {
                 && !claims.containsKey(slot)
                 && !awaitingRetry.contains(slot)) {
             var claim = new Claim(ownership, slot, holding -> {
-                claims.remove(slot);
+                Claim ended = requireNonNull(claims.remove(slot));
                 if (holding != null) {
                     held.put(slot, holding);
-                    untold.add(holding);
                     if (holding.awaitsNoRider()) {
                         ownership.apps().claimed(slot, holding.binding().sequence());
                     }
                     pageUpkeep.claimed(holding);
                     holding.inquest().begin();
+                    untold.add(holding, ended.isFirstHeirs());
                     review(holding);
                 } else if (reads.isLost(slot)) {
                     retryLater(slot);

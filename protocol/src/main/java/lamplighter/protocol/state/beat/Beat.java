@@ -17,6 +17,7 @@ import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.cluster.BoxState;
+import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
@@ -71,6 +72,9 @@ public record Beat(
     public static final int JOINING = 15;
 
     private static final int SIGNALS = 16;
+
+    /** The deadline has room for a standby to wait out a lease this long, after the owner's. */
+    private static final Duration PROMPT_LEASE = Deadlines.REBOUND.dividedBy(5);
 
     /**
      * @param digest the sum of {@link #digestOf} over the slots held, to compare with the roster's heirs
@@ -289,6 +293,16 @@ public record Beat(
 
     public boolean isSealed() {
         return signalsSeal(state.signal());
+    }
+
+    /**
+     * While this beat stands, its box may serve an orphan as its first heir without first telling of the claim. A standby must then wait for
+     * its seal, so only a healthy box that can be sealed promptly does that. A verdict has replaced the state that the box gave.
+     */
+    public boolean mayServeUntoldClaims() {
+        return verdict == null
+                ? state == BoxState.SERVING && (witnesses != null || lease().compareTo(PROMPT_LEASE) <= 0)
+                : !isSealed() || witnesses != null;
     }
 
     public KnownFormats knownFormats() {

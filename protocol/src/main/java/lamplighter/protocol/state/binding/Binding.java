@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The object of one slot: who owns its apps, at which generation, and their committed state. Because they share one
  * conditional write, the claim that raises the generation also shuts out the old owner's commits (rule 11).
  *
- * @param claims how often it has been claimed. Unlike the generation this never jumps, so apps' offsets are added to it.
+ * @param claims how often it has been claimed, or {@linkplain Orphan may have been}. Unlike the generation this never jumps, so apps' offsets are added to it.
  * @param ceiling the next generation must exceed it
  * @param sequence rises with every write
  * @param claim the sequence of the write that began this generation

@@ -98,16 +98,32 @@ public final class BindingEdit {
 
     /** Raises the generation, and carries out the orders. */
     public BindingEdit claim(Owner heir, Roster roster, String why, StoreTime now) {
+        Orphan.of(base, roster).filter(orphan -> !orphan.isFirstHeir(heir)).ifPresent(this::passOverFirstHeir);
         awaits = Stream.concat(awaits.stream(), Stream.ofNullable(base.isDisowned(roster) ? null : owner))
                 .filter(earlier -> !earlier.equals(heir) && !roster.knowsStopped(earlier))
                 .toList();
-        generation = Math.max(generation, Math.max(roster.generations(), ceiling)) + 1;
-        claims++;
+        raise(roster);
         suspicion = suspicion.claimed(owner == null ? null : roster.departure(owner.incarnation()), roster, now);
         ceiling = 0;
         claim = sequence;
         orders.forEach(order -> endDeploy(order, Versions.Ending.DIED, "its box died"));
         return changeHands(heir, why, now).byOwner();
+    }
+
+    /** As if its claim had landed, since the store may have forgotten that. */
+    private void passOverFirstHeir(Orphan orphan) {
+        raise(orphan.roster());
+        awaits = Stream.concat(awaits.stream(), orphan.ridingHeirs().filter(heir -> !isAwaited(heir)))
+                .toList();
+    }
+
+    private boolean isAwaited(Owner box) {
+        return awaits.stream().anyMatch(earlier -> earlier.incarnation().equals(box.incarnation()));
+    }
+
+    private void raise(Roster roster) {
+        generation = Math.max(generation, Math.max(roster.generations(), ceiling)) + 1;
+        claims++;
     }
 
     /** Carries out the orders too. Only for the owner once its apps have stopped, or once it is known to have. */

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param proposedMove the last move to another bucket that nodes were asked to check
  * @param sequences for each slot, the highest of the {@link Sequences} of members that have left. Null while there are none.
  * @param choices null until an operator has made one in format 4
+ * @param formerHeirs for each slot, the number of the heir before its present one. Null until one has changed in format 4.
  * @param format the cluster's. Every member knows it, and it never falls (rule 22).
  */
 public record Roster(
@@ -71,6 +72,7 @@ public record Roster(
         @Nullable String proposedMove,
         @Nullable SlotTable sequences,
         @Format4 @Nullable ChoiceLog choices,
+        @Format4 @Nullable SlotTable formerHeirs,
         @Format.Stated int format)
         implements Checksum.Carried {
 
@@ -108,6 +110,7 @@ public record Roster(
                 null,
                 null,
                 SlotClasses.NONE,
+                null,
                 null,
                 null,
                 null,
@@ -205,6 +208,11 @@ public record Roster(
     /** 0 if the slot has never had an heir. The number may be that of a member that has left. */
     public int heirNumber(int slot) {
         return (int) heirs.get(slot);
+    }
+
+    /** 0 if that is not known. The number may be that of a member that has left. */
+    public int formerHeirNumber(int slot) {
+        return formerHeirs == null ? 0 : (int) formerHeirs.get(slot);
     }
 
     /** 0 if it has none. The number may be that of a member that has left. */

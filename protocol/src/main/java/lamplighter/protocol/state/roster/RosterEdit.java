@@ -30,6 +30,7 @@ final class RosterEdit {
     private @Nullable String proposedMove;
     private @Nullable List<Member> members;
     private SlotTable.Edit heirs;
+    private SlotTable.Edit formerHeirs;
     private SlotTable.Edit touched;
     private SlotTable.Edit standbys;
     private SlotTable.Edit sequences;
@@ -51,6 +52,7 @@ final class RosterEdit {
         coldStart = start.start();
         proposedMove = start.proposedMove();
         heirs = new SlotTable.Edit(start.heirs());
+        formerHeirs = new SlotTable.Edit(Objects.requireNonNullElse(start.formerHeirs(), SlotTable.EMPTY));
         touched = new SlotTable.Edit(start.touched());
         standbys = new SlotTable.Edit(Objects.requireNonNullElse(start.standbys(), SlotTable.EMPTY));
         sequences = new SlotTable.Edit(Objects.requireNonNullElse(start.sequences(), SlotTable.EMPTY));
@@ -80,6 +82,7 @@ final class RosterEdit {
             heirChanges = null;
             coldStart = null;
             heirs = new SlotTable.Edit(SlotTable.EMPTY);
+            formerHeirs = new SlotTable.Edit(SlotTable.EMPTY);
             touched = new SlotTable.Edit(SlotTable.EMPTY);
             standbys = new SlotTable.Edit(SlotTable.EMPTY);
             sequences = new SlotTable.Edit(SlotTable.EMPTY);
@@ -156,6 +159,7 @@ final class RosterEdit {
                 proposedMove,
                 reached.size() == 0 ? null : reached,
                 choices,
+                formerHeirs.size() == 0 ? null : formerHeirs.finish(),
                 format);
     }
 
@@ -216,6 +220,9 @@ final class RosterEdit {
             int former = (int) heirs.get(pairs[i]);
             if (former != 0) {
                 noLongerBlank(pairs[i]);
+            }
+            if (former != 0 && former != pairs[i + 1] && format >= Format.NEWEST) {
+                formerHeirs.set(pairs[i], former);
             }
             if (isDraining(former)) {
                 amend(former, Member::handingOverAnother);

@@ -74,7 +74,7 @@ class ForgottenCommitTest extends Incident {
         runFor(90);
 
         assertThat(get()).isNotInstanceOf(Answer.Served.class);
-        assertThat(history.roster().halt()).contains("a visitor had seen");
+        assertThat(history.roster().halt()).contains("an edge had seen");
     }
 
     @Test

@@ -248,11 +248,22 @@ class RollbackTest extends Incident {
     /** If the store forgets the beats that told of the claim too, only an edge has the proof. */
     @ParameterizedTest
     @EnumSource(names = {"STAND", "ARE_FORGOTTEN"})
-    void anEdgeThatHearsOneGenerationFromTwoBoxesHaltsTheFleet(LaterBeats beats) {
+    void anEdgeThatHasHeardOfTheClaimHaltsTheFleet(LaterBeats beats) {
         undoTheClaimOfASilentOwner(beats);
         runFor(8);
 
         itIsHaltedUntilRecovered();
+    }
+
+    @Test
+    void itDoesSoBeforeTheSealIfAStandbyClaimsTheSameVersion() {
+        haveClaimsWaitForABeat();
+        BoxMachine silent = undoTheClaimOfASilentOwner(LaterBeats.ARE_FORGOTTEN);
+
+        runUntil(() -> history.roster().halt() != null);
+
+        assertThat(history.roster().halt()).contains("an edge had seen");
+        assertThat(isMember(lifeOf(silent))).isTrue();
     }
 
     @Test
@@ -265,11 +276,14 @@ class RollbackTest extends Incident {
 
     @Test
     void norIfNoBeatHasToldOfTheClaim() {
+        haveClaimsWaitForABeat();
+        edge().powerOff(); // It would have the fleet halted.
         BoxMachine silent = undoTheClaimOfASilentOwner(LaterBeats.NEVER_LAND);
 
         assertThat(serves(silent)).isFalse();
         atMostOneBoxHoldsTheSlot();
         assertThat(allBut(silent)).anyMatch(this::serves);
+        edge().start();
         runFor(60); // The cut ends.
         itIsHaltedUntilRecovered();
     }
@@ -277,9 +291,28 @@ class RollbackTest extends Incident {
     @Test
     @ExpectedToFail(value = "journal/bugs/K58-undone-claim-is-made-twice.md", withExceptions = AssertionError.class)
     void norIfThoseBeatsAreForgottenToo() {
+        haveClaimsWaitForABeat();
+        edge().powerOff();
         undoTheClaimOfASilentOwner(LaterBeats.ARE_FORGOTTEN);
 
         atMostOneBoxHoldsTheSlot();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NEVER_LAND", "ARE_FORGOTTEN"})
+    void norIfItWasServedWithNoBeat(LaterBeats beats) {
+        BoxMachine silent = undoTheClaimOfASilentOwner(beats);
+
+        assertThat(serves(silent)).isTrue();
+        atMostOneBoxHoldsTheSlot();
+        runFor(2);
+        itIsHaltedUntilRecovered();
+    }
+
+    /** On this lease, even an orphan's first heir does. */
+    private void haveClaimsWaitForABeat() {
+        complete(fleet.operator().set("lease=13s", old -> old.withLeaseMillis(13_000)));
+        runFor(15);
     }
 
     private void atMostOneBoxHoldsTheSlot() {
