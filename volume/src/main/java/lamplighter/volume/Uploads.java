@@ -35,7 +35,7 @@ final class Uploads {
 
     /** @param progress told whenever an object has landed */
     Uploads(Context context, VolumeId volume, Runnable progress, Consumer<Ending> failed) {
-        this.context = context;
+        this.context = context.taking(new GivingWay(context));
         this.volume = volume;
         this.progress = progress;
         this.failed = failed;

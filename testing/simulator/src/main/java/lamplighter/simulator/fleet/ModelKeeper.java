@@ -6,6 +6,8 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.apps.Keeper;
 import lamplighter.protocol.kernel.Scope;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class ModelKeeper implements Keeper {
     private static final Duration UNASKED_AFTER = Duration.ofSeconds(5);
 
+    /** So many small transactions fill what a head carries, which then becomes an object. */
+    private static final int WRITES_PER_OBJECT = 24;
+
     private final ModelApps apps;
     private final BoxMachine machine;
     private final List<Kept> byHandle = new ArrayList<>();
@@ -55,6 +60,11 @@ public final class ModelKeeper implements Keeper {
             process = machine.spawn(machine.name() + "/keeper");
             List.copyOf(byHandle).forEach(kept -> kept.end(Cause.FAILED, "the keeper died"));
         }
+    }
+
+    /** Its open volumes upload as fast as they may, as if their apps wrote large files, for as long as that holds. */
+    public void streamWhile(BooleanSupplier goesOn) {
+        byHandle.forEach(kept -> kept.stream(goesOn));
     }
 
     @Override
@@ -91,6 +101,8 @@ public final class ModelKeeper implements Keeper {
         private @Nullable Runnable endRun;
         private final List<Long> unsaved = new ArrayList<>();
         private LocalTick throttledAt = LocalTick.LONG_AGO;
+        private @Nullable ObjectId pack;
+        private long packedAt;
         private long latest;
         private long written;
         private long saved = -1;
@@ -256,6 +268,15 @@ public final class ModelKeeper implements Keeper {
             }
         }
 
+        private void stream(BooleanSupplier goesOn) {
+            order(() -> {
+                if (opened != null && goesOn.getAsBoolean()) {
+                    opened.add(new byte[1]);
+                    opened.awaitRoom(() -> stream(goesOn));
+                }
+            });
+        }
+
         // For a run.
 
         /** @param ifEnded ends the run */
@@ -316,6 +337,11 @@ public final class ModelKeeper implements Keeper {
 
         @Override
         public byte[] root() {
+            if (opened != null && written >= packedAt + WRITES_PER_OBJECT) {
+                packedAt = written;
+                Optional.ofNullable(pack).ifPresent(opened::drop);
+                pack = opened.add(new byte[1]).id();
+            }
             return Longs.toByteArray(latest);
         }
 
