@@ -2,7 +2,7 @@
 
 python3 -m bench.volume_packets
 
-It needs what bench.volumes does. The app is a thread in a network namespace of its own, one link from its peer.
+It needs root and /dev/fuse. The app is a thread in a network namespace of its own, one link from its peer.
 """
 
 import ctypes
@@ -16,8 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 
-from bench.volume_files import save
-from bench.volumes import Site, Volume, isolated_site, timed
+from bench.keeper import Keeper, Store, Volume, isolated_store, timed
 
 PEER = ("198.51.100.1", 7000)
 BLOCK = os.urandom(1 << 17)
@@ -50,9 +49,9 @@ def connect(kind: bytes) -> socket.socket:
     return session
 
 
-def measure(site: Site, volume: Volume, outside: ThreadPoolExecutor) -> None:
+def measure(store: Store, volume: Volume, outside: ThreadPoolExecutor) -> None:
     """Each request ends as a reply would, with a wait for its writes."""
-    with connect(b"e") as session, open(volume.root / "data/file", "wb", buffering=0) as file:
+    with connect(b"e") as session, open(volume.data / "file", "wb", buffering=0) as file:
 
         def request(steps: str) -> None:
             for step in steps:
@@ -62,13 +61,13 @@ def measure(site: Site, volume: Volume, outside: ThreadPoolExecutor) -> None:
                     session.sendall(b"?")
                     session.recv(1)
             if "w" in steps:
-                save(volume)
+                volume.save()
 
         def download() -> None:
             with connect(b"d") as source:
                 while data := source.recv(len(BLOCK)):
                     file.write(data)
-            save(volume)
+            volume.save()
 
         def upload() -> None:
             with connect(b"u") as sink:
@@ -86,13 +85,13 @@ def measure(site: Site, volume: Volume, outside: ThreadPoolExecutor) -> None:
             ("64 MiB downloaded into the volume", 5, download),
         ]
         for name, count, trial in trials:
-            requests = outside.submit(site.requests).result()
+            requests = outside.submit(store.requests).result()
             median = statistics.median(timed(trial) for _ in range(count))
-            requests = outside.submit(site.requests).result() - requests
+            requests = outside.submit(store.requests).result() - requests
             print(f"{name}: {median:.3f} ms, {requests / count:.1f} requests", flush=True)
 
 
-def in_own_network(site: Site, is_gated: bool, home: ThreadPoolExecutor) -> None:
+def in_own_network(keeper: Keeper, is_gated: bool, home: ThreadPoolExecutor) -> None:
     """On a thread that stays there."""
     if ctypes.CDLL(None).unshare(CLONE_NEWNET):
         raise SystemExit("no network namespace could be made")
@@ -104,15 +103,15 @@ def in_own_network(site: Site, is_gated: bool, home: ThreadPoolExecutor) -> None
     subprocess.run(["sh", "-ec", f"{link}; ip address add {own}/24 dev in; {outside}"], check=True)
     print("with the gate" if is_gated else "without the gate")
     network = f"/proc/{threading.get_native_id()}/ns/net" if is_gated else None
-    with closing(Volume(site, f"packets-{is_gated:d}", network)) as volume:
-        measure(site, volume, home)
+    with closing(Volume(keeper, f"packets-{is_gated:d}", network)) as volume:
+        measure(keeper.store, volume, home)
 
 
 if __name__ == "__main__":
-    with isolated_site() as opened_site, ThreadPoolExecutor(1) as at_home:
-        at_home.submit(opened_site.requests).result()  # Its thread begins here, and so reaches the store.
+    with isolated_store() as opened, closing(Keeper(opened)) as running, ThreadPoolExecutor(1) as at_home:
+        at_home.submit(opened.requests).result()  # Its thread begins here, and so reaches the store.
         subprocess.run(["ip", "address", "add", f"{PEER[0]}/32", "dev", "lo"], check=True)
         threading.Thread(target=serve, args=[socket.create_server(PEER)], daemon=True).start()
         for gated in False, True:
             with ThreadPoolExecutor(1) as thread:
-                thread.submit(in_own_network, opened_site, gated, at_home).result()
+                thread.submit(in_own_network, running, gated, at_home).result()
