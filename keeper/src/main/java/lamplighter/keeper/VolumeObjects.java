@@ -34,6 +34,11 @@ final class VolumeObjects {
     private final SequencedSet<ObjectId> planned = new LinkedHashSet<>();
     private Version source;
     private int prefetches;
+
+    /** It falls to one whenever a read needs an object that was not planned, since guesses would then take that read's CPU and bandwidth. */
+    private int mostPrefetches = MOST_PREFETCHES;
+
+    private int unplannedFetches;
     private boolean isClosed;
 
     /** @param failed told once of an object that cannot be had. Nothing is answered after that. */
@@ -103,7 +108,7 @@ final class VolumeObjects {
     }
 
     private void prefetchNext() {
-        while (!isClosed && prefetches < MOST_PREFETCHES && !planned.isEmpty()) {
+        while (!isClosed && prefetches < mostPrefetches && !planned.isEmpty()) {
             ObjectId next = planned.removeFirst();
             if (!shelf.has(next) && !fetching.containsKey(next)) {
                 prefetches++;
@@ -117,6 +122,11 @@ final class VolumeObjects {
         boolean isFirst = !fetching.containsKey(id);
         fetching.computeIfAbsent(id, _ -> new ArrayList<>()).add(reply);
         if (isFirst) {
+            if (!planned.remove(id)) {
+                mostPrefetches = 1;
+                unplannedFetches++;
+                fetch(id, _ -> unplannedFetches--);
+            }
             ask(id, false);
         }
     }
@@ -141,6 +151,7 @@ final class VolumeObjects {
             }
             if (isPrefetch) {
                 prefetches--;
+                mostPrefetches = unplannedFetches > 0 ? 1 : Math.min(MOST_PREFETCHES, mostPrefetches + 1);
                 prefetchNext();
             }
         });

@@ -2,6 +2,8 @@ package lamplighter.keeper.bucket;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -40,9 +42,12 @@ public final class BucketClient implements Buckets, AutoCloseable {
     /** At 30 ms for each, objects of 1 MiB could then fill a link of 8 Gbit/s. */
     private static final int TRANSFERS_AT_ONCE = 32;
 
+    /** One native arena in chunks of 1 MiB, which are given back as they empty. Without it each byte is zeroed and copied twice more. */
+    private static final ByteBufAllocator BUFFERS = new PooledByteBufAllocator(true, 0, 1, 8192, 7, 0, 0, false);
+
     private record Lane(EventLoop loop, Bucket bucket) {
         Lane(EventLoop loop, StoreConfig config) {
-            this(loop, new HttpBucket(config, "lamplighter/keeper", Clock.systemUTC(), loop, loop));
+            this(loop, new HttpBucket(config, "lamplighter/keeper", Clock.systemUTC(), loop, loop, BUFFERS));
         }
     }
 

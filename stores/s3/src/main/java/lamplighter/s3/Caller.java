@@ -3,6 +3,7 @@ package lamplighter.s3;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
@@ -44,14 +45,14 @@ final class Caller {
     private final Lookup<Credentials> credentials;
     private @Nullable String urgentKey;
 
-    Caller(EventLoop loop, StoreConfig config, String userAgent, Clock clock) {
+    Caller(EventLoop loop, StoreConfig config, String userAgent, Clock clock, ByteBufAllocator buffers) {
         this.loop = loop;
         this.userAgent = userAgent;
         this.clock = clock;
 
         address = config.address();
         copies = new Copies(loop);
-        connections = new Connections(loop, config, InetAddress::getAllByName);
+        connections = new Connections(loop, config, InetAddress::getAllByName, buffers);
         renewed = new RenewedCredentials(config.api()::credentials, clock);
         credentials = new Lookup<>(loop, CREDENTIALS_FRESH, renewed::resolve);
         // On a timer, since a guard makes no call for weeks and then needs its one call to work.

@@ -3,13 +3,12 @@ package lamplighter.s3;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.PreferHeapByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -84,7 +83,7 @@ final class Connections {
     private boolean sweepDue;
     private boolean replacing;
 
-    Connections(EventLoop loop, StoreConfig config, Resolver resolver) {
+    Connections(EventLoop loop, StoreConfig config, Resolver resolver, ByteBufAllocator buffers) {
         this.loop = loop;
         address = config.address();
         proxy = config.proxy();
@@ -96,8 +95,7 @@ final class Connections {
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                // Replies end up on the heap anyway, and a pool would hold its arenas in every idle agent.
-                .option(ChannelOption.ALLOCATOR, new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false)));
+                .option(ChannelOption.ALLOCATOR, buffers);
     }
 
     /** How many calls wait for a connection. */

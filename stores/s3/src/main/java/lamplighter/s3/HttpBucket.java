@@ -4,7 +4,10 @@ import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
 import static software.amazon.awssdk.http.SdkHttpMethod.GET;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.EventLoop;
+import io.netty.channel.PreferHeapByteBufAllocator;
 import java.time.Clock;
 import java.util.Base64;
 import java.util.HashMap;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The bucket's calls as HTTP requests, and the store's replies as the protocol's results. Whatever is unclear is a failure. */
 public final class HttpBucket implements Bucket {
+    /** Replies end up on the heap anyway, and a pool would hold its arenas in every idle agent. */
+    static final ByteBufAllocator UNPOOLED = new PreferHeapByteBufAllocator(new UnpooledByteBufAllocator(false));
+
     private static final String WRONG_MD5 = Base64.getEncoder().encodeToString(new byte[16]);
 
     private final Api api;
@@ -41,10 +47,21 @@ public final class HttpBucket implements Bucket {
      * @param clock dates the signatures, and nothing else
      */
     public HttpBucket(StoreConfig config, String userAgent, Clock clock, EventLoop loop, Executor replies) {
+        this(config, userAgent, clock, loop, replies, UNPOOLED);
+    }
+
+    /** @param buffers for bytes on their way through the network and TLS */
+    public HttpBucket(
+            StoreConfig config,
+            String userAgent,
+            Clock clock,
+            EventLoop loop,
+            Executor replies,
+            ByteBufAllocator buffers) {
         api = config.api();
         this.replies = replies;
         prefix = config.location().prefix();
-        caller = new Caller(loop, config, userAgent, clock);
+        caller = new Caller(loop, config, userAgent, clock, buffers);
         admin = new BucketAdmin(config, caller, loop);
     }
 

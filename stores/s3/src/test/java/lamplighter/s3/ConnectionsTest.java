@@ -28,7 +28,7 @@ class ConnectionsTest {
             new ScriptedServer(new ServerSocket(listener.getLocalPort(), 16, addresses[1]));
     private final StoreConfig config = Client.config(first.endpoint("http://store.test"), Client.S3, null, null);
     private volatile InetAddress[] named = addresses;
-    private final Connections connections = new Connections(Client.LOOP, config, _ -> named);
+    private final Connections connections = new Connections(Client.LOOP, config, _ -> named, HttpBucket.UNPOOLED);
 
     ConnectionsTest() throws IOException {}
 

@@ -30,6 +30,10 @@ final class ExtentList {
         words[used++] = span;
     }
 
+    void clear() {
+        used = 0;
+    }
+
     int size() {
         return used / 2;
     }

@@ -86,6 +86,33 @@ final class Extents {
         return growth;
     }
 
+    /** Replaces many ranges, which come in order. Those that lie close together share one copy of the extents around them. */
+    final class Batch {
+        private final ExtentList pending = new ExtentList();
+        private long from;
+        private long to;
+
+        /** Returns the list to which that range's extents are to be added. It must not begin before the last one's end. */
+        ExtentList replace(long nextFrom, long nextTo) {
+            int next = chunkAt(to) + 2;
+            if (from == to || (next < chunks.length && chunks[next][0] <= nextFrom)) {
+                finish();
+                from = nextFrom;
+                pending.clear();
+            } else {
+                visit(to, nextFrom, pending::add);
+            }
+            to = nextTo;
+            return pending;
+        }
+
+        void finish() {
+            if (from < to) {
+                Extents.this.replace(from, to, pending);
+            }
+        }
+    }
+
     private void splice(int from, int to, ExtentList list) {
         int count = Math.ceilDiv(list.size(), MOST_PER_CHUNK);
         if (count != to - from) {

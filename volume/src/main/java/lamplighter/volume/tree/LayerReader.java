@@ -101,9 +101,12 @@ final class LayerReader {
         } else if (inode instanceof RegularFile file) {
             file.isDatabase = (flags & LayerWriter.IS_DATABASE) != 0;
             file.size = number(0, Long.MAX_VALUE);
+            Extents.Batch batch = file.extents.new Batch();
+            long end = 0;
             for (long left = in.number(); left > 0; left--) {
-                range(file);
+                end = range(file, end, batch);
             }
+            batch.finish();
         }
     }
 
@@ -117,11 +120,12 @@ final class LayerReader {
         };
     }
 
-    private void range(RegularFile file) throws Damage {
-        long from = number(0, Long.MAX_VALUE - 1);
+    /** Returns its end. */
+    private long range(RegularFile file, long lowest, Extents.Batch batch) throws Damage {
+        long from = number(lowest, Long.MAX_VALUE - 1);
         long width = number(0, Long.MAX_VALUE - from);
         long to = width == 0 ? Long.MAX_VALUE : from + width;
-        var extents = new ExtentList();
+        ExtentList extents = batch.replace(from, to);
         long end = from;
         for (long left = in.number(); left > 0; left--) {
             long start = end + number(0, to - end);
@@ -135,10 +139,10 @@ final class LayerReader {
             }
             end = start + length;
         }
-        file.extents.replace(from, to, extents);
         if (isLast) {
             tree.changes.markRange(file, from, to);
         }
+        return to;
     }
 
     private void entries() throws Damage {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * layer   list of deleted inodes' numbers, list of packs, list of inodes, list of folders
  * pack    handle, the 20 bytes of its {@link ObjectId}
  * inode   number, mode, flags, uid, gid, modified, changed - modified, accessed - modified (all three zigzag), and then
- *         for a symbolic link its target, or for a regular file its size and a list of ranges
+ *         for a symbolic link its target, or for a regular file its size and a list of ranges, in order
  * range   start, length or 0 for no end, and the list of all extents in it
  * extent  distance from the last one's end (at first, the range's start), length, handle, and then the offset in the pack,
  *         or for handle 1 the bytes themselves. Handle 0 is zeros.

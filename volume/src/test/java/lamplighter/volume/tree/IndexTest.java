@@ -261,6 +261,32 @@ class IndexTest {
     }
 
     @Test
+    void layersOfFewAndOfManyChangesToAFileOfManyExtentsAreReadBack() throws Refusal, Damage {
+        random = new Random(1);
+        RegularFile file = stored.create("database");
+        byte[] content = new byte[1 << 20];
+        stored.write(file, 0, content);
+        for (int writes : new int[] {20_000, 3000, 30, 3000, 300, 3}) {
+            for (int i = 0; i < writes; i++) {
+                byte[] bytes = new byte[1 + random.nextInt(20)];
+                int offset = random.nextInt(content.length - bytes.length);
+                if (random.nextInt(10) == 0) {
+                    stored.tree.data().punch(file, offset, bytes.length);
+                } else {
+                    random.nextBytes(bytes);
+                    stored.write(file, offset, bytes);
+                }
+                System.arraycopy(bytes, 0, content, offset, bytes.length);
+            }
+
+            Tree read = stored.read(stored.index.cut(stored)).tree();
+
+            assertThat(stored.content(read, (RegularFile) read.root().child("database")))
+                    .isEqualTo(content);
+        }
+    }
+
+    @Test
     void cleaningMergesSmallPacks() throws Refusal {
         RegularFile log = stored.create("log");
         for (int i = 0; i < 40; i++) {
