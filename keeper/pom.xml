@@ -20,5 +20,12 @@
       <artifactId>lamplighter-volume</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>lamplighter</groupId>
+      <artifactId>lamplighter-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

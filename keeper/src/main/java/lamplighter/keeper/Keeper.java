@@ -47,8 +47,6 @@ public final class Keeper {
                     out.accept(new FromKeeper.Alive());
                 }
             }
-            case ToKeeper.Erase erase ->
-                Thread.ofPlatform().daemon().name("erase").start(() -> erase(erase.volume()));
             case ToKeeper.ForVolume forVolume -> {
                 KeptVolume volume = volumes.get(forVolume.handle());
                 if (volume != null) {
@@ -82,10 +80,6 @@ public final class Keeper {
             Optional.ofNullable(loop).ifPresent(Loop::stop);
             out.accept(new FromKeeper.Ended(order.handle(), FromKeeper.Cause.FAILED, e.toString(), 0));
         }
-    }
-
-    private void erase(String volume) {
-        cache.erase(new VolumeId(volume));
     }
 
     private boolean isLeaseRunning() {

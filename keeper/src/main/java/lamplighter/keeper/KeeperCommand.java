@@ -1,5 +1,7 @@
 package lamplighter.keeper;
 
+import lamplighter.keeper.loop.Loop;
+import lamplighter.keeper.cache.Eraser;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -59,6 +61,9 @@ public final class KeeperCommand implements Callable<Integer> {
             var keeper = new Keeper(client, objects, Runtime.getRuntime().maxMemory(), pipe::send);
             pipe.open(ToKeeper.class, keeper::obey);
             Thread.ofPlatform().daemon().name("rehearsal").start(() -> rehearse(client, objects));
+            var erasing = new Loop("eraser");
+            erasing.execute(new Eraser(objects, () -> client.context(null, erasing, () -> {}))::keepLooking);
+            erasing.start(bug -> LOG.log(Level.ERROR, "deleted apps' files are no longer erased from the cache", bug));
             pipe.broken().join();
         }
         return 0;

@@ -73,8 +73,6 @@ public sealed interface ToKeeper {
 
     record Ask(int handle) implements ForVolume {}
 
-    record Erase(String volume) implements ToKeeper {}
-
     /** The cluster's bucket for later loads. */
     record Moved(String bucket, @Nullable String endpoint) implements ToKeeper {}
 

@@ -1,5 +1,6 @@
 package lamplighter.keeper.cache;
 
+import com.google.common.collect.Maps;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,9 +75,18 @@ public final class DiskCache {
         return new Shelf(this, volume.value(), folder.resolve(volume.value()));
     }
 
-    /** Deletes all that is cached of the volume. */
-    public void erase(VolumeId volume) {
-        remove(volume.value(), _ -> true);
+    /** Deletes all that is cached of those volumes, by their ids, unless they are open. */
+    void eraseUnused(Predicate<String> unwanted) {
+        var gone = new ArrayList<Path>();
+        synchronized (this) {
+            for (Holding holding : Maps.filterKeys(new LinkedHashMap<>(holdings), unwanted::test).values()) {
+                if (holding.users == 0) {
+                    List.copyOf(holding.objects).forEach(object -> forget(holding, object, gone));
+                    forgetIfEmpty(holding, gone);
+                }
+            }
+        }
+        delete(gone);
     }
 
     /** Only root may look inside, also after the cache was deleted while in use. */

@@ -51,7 +51,7 @@ class DiskCacheTest {
         var next = new DiskCache(folder, 4 * BLOCK);
 
         assertThat(files()).isEqualTo(4);
-        next.erase(new VolumeId("shop"));
+        next.eraseUnused("shop"::equals);
         assertThat(folder).isEmptyDirectory();
     }
 

@@ -1,5 +1,6 @@
 package lamplighter.runner.guard;
 
+import lamplighter.runner.volumes.KeeperLink;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
@@ -161,7 +162,7 @@ final class Guard {
         Path data = Path.of(requireNonNullElse(runner.data(), "/dev/null"));
         stranded = cgroup != null ? StrandedSockets.watch(cgroup, data, fence::isFrozen, fence::sendsFreely) : null;
         var arguments = new ArrayList<>(keeperArguments);
-        arguments.add("--cache=" + data.resolve("volume-cache"));
+        arguments.add("--cache=" + data.resolve(KeeperLink.CACHE));
         volumes = new Volumes(enclosures, arguments, news -> agent.send(new ToAgent.OfKeeper(news)));
         Supplier<Duration> thawedTime = fence::thawedTime;
         runsThread.execute(() -> {

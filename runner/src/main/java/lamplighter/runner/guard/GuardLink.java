@@ -142,6 +142,9 @@ public final class GuardLink implements AppGuard {
         }
         guard = new GuardProcess(command, runner, scheduler);
         watch(guard());
+        if (runner != null) {
+            var _ = ready().thenRun(volumes::tendCache);
+        }
         return this;
     }
 

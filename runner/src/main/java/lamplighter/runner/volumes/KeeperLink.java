@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * guard dies. All calls but {@link #counters} are on one thread, and no listener is called from within.
  */
 public final class KeeperLink {
+    /** In the box's folder. */
+    public static final String CACHE = "volume-cache";
+
     /** It is in memory, so a stalled disk holds up no reply. */
     private static final File COUNTERS = new File("/run/lamplighter-counters");
 
+    private final File cache;
     private final Runnable startKeeper;
     private final Consumer<ToKeeper> guard;
     private final Executor thread;
@@ -72,6 +76,7 @@ public final class KeeperLink {
 
     /** @param data the box's folder, which tells it from other boxes on the machine */
     public KeeperLink(Runnable startKeeper, Consumer<ToKeeper> guard, Executor thread, String data) {
+        cache = new File(data, CACHE);
         this.startKeeper = startKeeper;
         this.guard = guard;
         this.thread = thread;
@@ -82,6 +87,13 @@ public final class KeeperLink {
     public void boxStarts() {
         for (File left : requireNonNullElse(COUNTERS.listFiles((_, name) -> name.startsWith(prefix)), new File[0])) {
             var _ = left.delete();
+        }
+    }
+
+    /** Only a keeper erases what is cached of deleted apps, so a box that has cached anything starts one. Any thread may call. */
+    public void tendCache() {
+        if (requireNonNullElse(cache.listFiles(File::isDirectory), new File[0]).length > 0) {
+            thread.execute(this::expect);
         }
     }
 
