@@ -262,3 +262,31 @@ tests:
           - exp_labels: {severity: ticket, pool: a}
             exp_annotations:
               summary: Without pool a, the apps that are awake would not fit. Add boxes to the others.
+
+  - interval: 1m
+    input_series:
+      - {series: lamplighter_volumes_stuck, values: 0x5 1 0x4 1x20}
+      - {series: lamplighter_volume_failures_total, values: 0x5 1x14 2+2x10}
+      - {series: lamplighter_volumes_nearly_full, values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: LamplighterVolumesStuck, eval_time: 10m}
+      - alertname: LamplighterVolumesStuck
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: This box cannot save a volume, so that app answers nothing. See `lamplighter status`.
+      - {alertname: LamplighterVolumesFailing, eval_time: 10m}
+      - alertname: LamplighterVolumesFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: This box keeps finding a volume lost or overtaken, or its keeper fails. Its log names the apps.
+      - {alertname: LamplighterVolumeNearlyFull, eval_time: 10m}
+      - alertname: LamplighterVolumeNearlyFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A volume on this box has used 90% of its quota. `lamplighter status` names the app; raise its `volume-size`.

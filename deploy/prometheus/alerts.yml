@@ -133,3 +133,23 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Five apps or more fail on this box, so the box is the likely cause. See `lamplighter status`.
+
+      - alert: LamplighterVolumesStuck
+        expr: lamplighter_volumes_stuck > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: This box cannot save a volume, so that app answers nothing. See `lamplighter status`.
+
+      - alert: LamplighterVolumesFailing
+        expr: increase(lamplighter_volume_failures_total[15m]) > 2
+        labels: {severity: page}
+        annotations:
+          summary: This box keeps finding a volume lost or overtaken, or its keeper fails. Its log names the apps.
+
+      - alert: LamplighterVolumeNearlyFull
+        expr: lamplighter_volumes_nearly_full > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A volume on this box has used 90% of its quota. `lamplighter status` names the app; raise its `volume-size`.
