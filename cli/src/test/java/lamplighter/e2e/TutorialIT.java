@@ -34,7 +34,7 @@ class TutorialIT {
     @Test
     void eachCommandPrintsWhatThePageShows() throws IOException {
         TestImages.assumeContainersCanRun();
-        List.of("curl", "jq").forEach(Tools::find);
+        List.of("curl", "jq", "sqlite3").forEach(Tools::find);
         Files.createSymbolicLink(dir.resolve("bin"), Tools.CHECKOUT.resolve("bin"));
         List<String> blocks = Pattern.compile("(?s)```console\n(.*?)```")
                 .matcher(Files.readString(Tools.CHECKOUT.resolve("docs/tutorial.md")))

@@ -1,5 +1,9 @@
 package lamplighter.cli.up;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,12 +13,38 @@ import java.util.List;
 import java.util.Objects;
 import lamplighter.runner.process.Program;
 
-/** The demo app's counter as a container's root folder. It is made of the machine's busybox, so nothing is downloaded. */
+/** Containers' root folders for {@code up}. They are made of the machine's own programs, so nothing is downloaded. */
 final class SampleImage {
+    static final String COMMAND = "busybox httpd -f -p 8080 -h /www";
+
     private SampleImage() {}
 
-    /** Returns the flags with which a box runs it. */
-    static List<String> write(Path root) throws IOException, InterruptedException {
+    /** The demo app's counter. Returns the flags with which a box runs it. */
+    static List<String> writeCounter(Path root) throws IOException, InterruptedException {
+        write(root, "counter.sh");
+        return List.of("--app-image", "rootfs:" + root, "--image-command", COMMAND);
+    }
+
+    /** One that keeps a SQLite database in {@code /data}. False if the machine has no {@code sqlite3}. */
+    static boolean writeGuestbook(Path root) throws IOException, InterruptedException {
+        Optional<String> sqlite = Program.find("sqlite3");
+        if (sqlite.isEmpty()) {
+            return false;
+        }
+        write(root, "guestbook.sh");
+        program(root.resolve("bin/sqlite3"), Files.readAllBytes(Path.of(sqlite.get())));
+        Process ldd = new ProcessBuilder("ldd", sqlite.get()).start();
+        Matcher library = Pattern.compile("/(\\S+) \\(0x").matcher(new String(ldd.getInputStream().readAllBytes(), UTF_8));
+        while (library.find()) {
+            // The loader must lie where the program names it. It finds the others in /lib.
+            Path source = Path.of("/", library.group(1));
+            byte[] content = Files.readAllBytes(source);
+            program(root.resolve(source.getFileName().toString().startsWith("ld-") ? library.group(1) : "lib/" + source.getFileName()), content);
+        }
+        return true;
+    }
+
+    private static void write(Path root, String cgi) throws IOException, InterruptedException {
         if (!Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
             throw new IllegalStateException("only root can run containers");
         }
@@ -22,7 +52,7 @@ final class SampleImage {
         program(root.resolve("bin/busybox"), Files.readAllBytes(busybox));
         Files.deleteIfExists(root.resolve("bin/sh"));
         Files.createSymbolicLink(root.resolve("bin/sh"), Path.of("busybox"));
-        try (InputStream script = Objects.requireNonNull(SampleImage.class.getResourceAsStream("counter.sh"))) {
+        try (InputStream script = Objects.requireNonNull(SampleImage.class.getResourceAsStream(cgi))) {
             program(root.resolve("www/cgi-bin/index.cgi"), script.readAllBytes());
         }
         if (new ProcessBuilder(busybox.toString(), "chroot", root.toString(), "/bin/sh", "-c", ":")
@@ -31,7 +61,6 @@ final class SampleImage {
                 != 0) {
             throw needsBusybox();
         }
-        return List.of("--app-image", "rootfs:" + root, "--image-command", "busybox httpd -f -p 8080 -h /www");
     }
 
     private static IllegalStateException needsBusybox() {

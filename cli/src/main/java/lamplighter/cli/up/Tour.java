@@ -1,5 +1,6 @@
 package lamplighter.cli.up;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.List;
 import lamplighter.cli.common.Table;
@@ -9,7 +10,8 @@ import lamplighter.cli.common.Words;
 final class Tour {
     private Tour() {}
 
-    static String of(LocalFleet fleet, Path home, int hostnames) {
+    /** @param guestbook that image, if there is one */
+    static String of(LocalFleet fleet, Path home, int hostnames, @Nullable Path guestbook) {
         var nodes = new Table().row("  store", "pid " + fleet.pid("store"), "http://" + fleet.store());
         for (int i = 0; i < fleet.edges().size(); i++) {
             String name = "edge-" + (i + 1);
@@ -53,6 +55,8 @@ final class Tour {
                 A killed agent is sealed at once by its guard. To see a silent death, which waits out the lease,
                 freeze a box with kill -STOP instead, and wake it with kill -CONT.
 
+                %11$s
+
                 Ctrl-C stops everything.""".formatted(
                         Words.count(hostnames, "sample hostname"),
                         home.resolve("logs"),
@@ -63,6 +67,32 @@ final class Tour {
                         box,
                         fleet.pid(box),
                         Shell.lamplighter(List.of("hosts", "show", hostname)),
-                        Shell.lamplighter(List.of("status")));
+                        Shell.lamplighter(List.of("status")),
+                        ofVolumes(fleet, home, guestbook));
+    }
+
+    private static String ofVolumes(LocalFleet fleet, Path home, @Nullable Path guestbook) {
+        if (guestbook == null) {
+            return "To see a database survive its box, install sqlite3, and run this as root with --app-runtime runc.";
+        }
+        return """
+                Files follow an app too. This one adds a row to a SQLite database on a volume. Kill the box that it names,
+                and another answers with every row:
+
+                  %1$s
+                  %2$s
+                  curl -X POST %3$s
+                  kill -9 $(cat %4$s/BOX.pid)
+                  curl --retry 20 --retry-delay 1 --fail --silent %3$s""".formatted(
+                        Shell.lamplighter(List.of(
+                                "apps",
+                                "create",
+                                "guestbook",
+                                "image=rootfs:" + guestbook,
+                                "command=" + SampleImage.COMMAND,
+                                "volume=/data")),
+                        Shell.lamplighter(List.of("hosts", "add", "guestbook.example.com", "--app", "guestbook")),
+                        "-H 'Host: guestbook.example.com' http://" + fleet.edges().getFirst().listen() + "/",
+                        Shell.quote(home.toString()));
     }
 }

@@ -115,8 +115,10 @@ public final class UpCommand implements Callable<Integer> {
                     "Starting a store, %s and %s in %s ...%n",
                     Words.count(edges, "edge"), Words.count(boxes, "box"), home);
             var fleet = new LocalFleet(processes, home, new Ports(port), appFlags(home));
+            Path guestbook = home.resolve("images/guestbook");
+            boolean hasGuestbook = runtime != null && image == null && SampleImage.writeGuestbook(guestbook);
             fleet.start(edges, boxes, hostnames);
-            out.println(Tour.of(fleet, home, hostnames));
+            out.println(Tour.of(fleet, home, hostnames, hasGuestbook ? guestbook : null));
             out.flush();
             processes.reportExits(err);
             stop.join();
@@ -133,7 +135,7 @@ public final class UpCommand implements Callable<Integer> {
         Path images = Files.createDirectories(home.resolve("images"));
         var flags = new ArrayList<>(
                 List.of("--app-runtime", runtime == null ? "runc" : runtime, "--app-image-dir", images.toString()));
-        flags.addAll(image == null ? SampleImage.write(images.resolve("counter")) : List.of("--app-image", image));
+        flags.addAll(image == null ? SampleImage.writeCounter(images.resolve("counter")) : List.of("--app-image", image));
         return flags;
     }
 
