@@ -100,6 +100,8 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Volumes in the runner: the keeper's process, mounts and limits](volumes-in-the-runner.md)
 - [Holding packets, and writes that show too early](volume-gates.md)
 - [Volumes in the agent: folders, gates, failover and the budget](volumes-in-the-agent.md)
+- [Deleting a volume that may be wanted again](deleting-volumes.md)
+- [Telling heirs how far a volume had come](forgotten-saves.md)
 - [An outside record of volumes](outside-record-of-volumes.md)
 
 ## The edge and HTTP

@@ -46,5 +46,5 @@ That could be the deleted one only if the restore made none, and a sweep could t
 
 ## Not tried
 
-Real S3 or Azure, volumes near 10 GiB, and hourly snapshots. The models do not have moves or names, so only tests cover the first two fixes.
-A move carries no deletion's note, so a put that lands late in a `volume-bucket` then stays there. A volume that a move has refused may leave an empty head in the old bucket.
+Real S3 or Azure, volumes near 10 GiB, and hourly snapshots.
+A [later review](deleting-volumes.md) replaced the rule for sweeps, and found two more faults in moves. A volume that a move has refused may leave an empty head in the old bucket.

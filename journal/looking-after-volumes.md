@@ -33,15 +33,14 @@ All the alternatives lost on paper. One design was built and removed: owners res
 |---|---|
 | `A_CONDITIONAL_EDIT` | A paused command replaces confirmed saves, and its snapshot lacks them. |
 | `REFUSING_AN_OVERTAKEN_UPLOAD` | The head names an upload that collectors have been let at. |
-| `LISTING_BEFORE_THE_CATALOG`, `A_RUNNING_FLEET` | A sweep finds the app gone, and then the volume that a restore has just made. |
-| `A_NEW_VOLUME_AFTER_A_NOTE` | A restore writes to a volume that a paused sweep then deletes. |
-| `KEEPING_A_NOTE_FOR_OLD_VOLUMES` | The same, after another sweep has found the app restored and removed the note. |
+
+The first `sweep.pml` kept restores away from an app that had a note. [Tombstones](deleting-volumes.md) have replaced that.
 
 The simulator got operators who edit and import beneath the owners, and hourly snapshots. After the fixes below, 10,000 fresh seeds passed. It catches four new planted bugs.
 
 ## What was wrong at first
 
-- **The last row above.** The code removed a restored app's note after an hour. The model found that in 18 steps, once notes could go.
+- **A note went too soon.** The code removed a restored app's note after an hour. The model found that in 18 steps, once notes could go.
 - **An edit that lost to an opening left its objects until the next one.** Both had the same number, and the collector went by serials alone. That failed `NothingLeft` in 3 of 6,000 fresh seeds.
   The collector now also takes what has the head's opening and another token.
 - **A periodic snapshot was named by its second alone.** In one fresh seed an owner dropped one and took another of the same id, under a reader. The id now has the count of heads too.
@@ -69,8 +68,6 @@ the limit. Neither a real link nor 10 GiB was measured. The heap was capped at 5
 An independent test found [more faults](hosting-with-volumes.md), in sweeps, moves and `volume-bucket`.
 
 - A killed import's objects stay until the next import, 1,024 more openings, or the app's deletion.
-- While a deletion's note lasts, a restore of the whole fleet gives that app a new volume, even if the app has been restored meanwhile. The one that it had is kept, but no snapshot leads to it.
 - `volumes restore` needs the head and its list of objects. If either is lost, only a backup or an import helps.
 - A restore of the whole fleet uploads every volume while the fleet is stopped, even those that have not changed.
 - `export` and `import` have no call in the API, whose bodies are limited to 64 KiB.
-- Deleting an app does not erase what boxes have cached of its volume. The keeper has an order for that, which nothing sends.

@@ -45,7 +45,7 @@ that was refused could be read back and saved. `UnfinishedWritesTest` showed bot
 | Take the `GETXATTR` that precedes each cached write as its announcement | It keeps every read in the cache. But it doubles a write's round trips, and nothing tells when a call of several parts is over. To find out, a thread of the keeper would take the file's lock, and a keeper that waits for its own mount cannot die. It does nothing for a refusal. Not built. |
 | Count a file's size against the quota, so that no write into a hole is refused | It closes only the second, and ends sparse files that are larger than the quota. Not built. |
 | Direct I/O for every file that is open for writing | Closes both. SQLite's reads become 3 to 13 times slower. |
-| **The same, except for SQLite's files** | Chosen. SQLite's readers take locks, and it undoes a refused write. [One limit](bugs/unlocked-read-of-a-database.md) remains. |
+| **The same, except for SQLite's files** | Chosen. SQLite's readers take locks, and it undoes a refused write. It left [readers without locks](#readers-without-locks). |
 
 | times a local folder's | cached | direct for all | **chosen** |
 |---|---|---|---|
@@ -64,3 +64,19 @@ other file, so that first connection has direct I/O too.
   That loses a write with no fault at all: a test with calls of 512 KiB lost one at its first try, where 3,000 small calls had lost none. The keeper now shields the last write's bytes from mapped pages until the kernel has read them again (`Opens`).
 - Before Linux 6.19 the kernel dropped the page only before the write, so a reader could cache the old bytes for good. The fix is in the stable series too, and the manual names it.
   The keeper cannot drop the page itself: that waits for locks which only its own thread can free.
+
+## Readers without locks
+
+A `cp` of a live database, or a download of it, still read SQLite's cached writes. The harm needs a cached writer and a cached reader of one file, so `Opens` no longer lets them meet.
+
+| way | verdict |
+|---|---|
+| The keeper serves locks, and so knows who takes them | Not built. Each query would make two round trips or more. |
+| Each reply first takes the file's lock, which a writer holds until the keeper has answered | Not built. The agent would wait on a mount. |
+| Direct I/O for every read-only open of a database | Not built. It slows a program that only reads, such as Datasette, and pools of read-only connections. |
+| **Cache only the opens that look like SQLite's, and no read-only one beside a cached writer** | Chosen. SQLite gives `O_NOFOLLOW`. Of a read-only open and a writer, the second to come is direct. |
+
+`cp -a` gives that flag too, so it cannot vouch for a reader. With a WAL it need not: the database is given only pages that the keeper has already taken in the WAL, so nothing new shows early.
+
+All six ways to open it in `UnfinishedWritesTest` saw the early bytes before, and none does now. `sqliteReadsWithoutTheKeeper` pauses the keeper, and SQLite still answers in both journal modes.
+Two cases now pay the price of direct I/O in the table above: SQLite before 3.31, and a `mode=ro` connection beside a writer with a rollback journal. [A limit](bugs/unlocked-read-of-a-database.md) remains.

@@ -88,7 +88,7 @@ instructions for AES, SHA-256 and MD5. These ran side by side, at a load of 25 t
 
 ## What remains
 
-- A head that goes back, but not below the recorded mark, is not noticed if its owner is gone and its objects are still there. That takes a store that breaks its contract.
+- A head that goes back is noticed only if [somebody tells the heir](forgotten-saves.md). That takes a store that breaks its contract.
 - Against an old owner that ignores its lease and saves without a pause, an opening needs several tries, and has no bound.
 - A volume whose manifest's base is lost cannot be opened, even to restore it. Its snapshots can still be read. A lost snapshot stops collection until it is dropped.
 - An heir puts the carried objects again, and reads back each that was already there.

@@ -1,11 +1,16 @@
-# A SQLite database that is read without its locks shows unsaved bytes
+# A live SQLite file can show unsaved bytes to a reader that passes for SQLite
 
-**A stated limit.** `UnfinishedWritesTest.norDoesOneThatReadsADatabaseWithoutItsLocks` shows it, and is expected to fail.
+**A stated limit.** `UnfinishedWritesTest.norDoesOneThatOpensItJustAsSqlitesWritersDo` shows it, and is expected to fail.
 
-The kernel copies a cached write into its page, unlocks the page, and only then asks the keeper. Until the keeper has taken the write, the counters are clean. A reader that
-takes no lock can see the new bytes meanwhile, and its reply passes. If the box then dies, an heir has the old bytes. Bytes that were written into a hole and refused for want of space
-stay readable in the same way, until SQLite rolls the transaction back.
+The kernel copies a cached write into its page, unlocks the page, and only then asks the keeper. Until the keeper has taken the write, the counters are clean. A reader of that page who
+takes no lock can see the new bytes meanwhile, and its reply passes. If the box then dies, an heir has the old bytes.
 
-Every other file gets direct I/O while it is open for writing, which closes both. A file with SQLite's header that is opened for reading and writing does not, nor do its `-wal`, `-shm` and `-journal`.
-SQLite reads no page that is being written, and a copy that ignores its locks can be torn on any disk. With direct I/O, each page that SQLite reads would be a call to the keeper.
-[The measurements](../volume-gates.md) say what that costs.
+So only SQLite's writers are cached, and [other readers go past the cache](../volume-gates.md#readers-without-locks). These are left:
+
+| a reader with no lock that | why the keeper cannot help it |
+|---|---|
+| Opens the file with `O_RDWR` and `O_NOFOLLOW`, as SQLite with `nolock=1` does | The kernel keeps the locks, so the keeper is sent the same requests as for SQLite. It must cache both or neither. |
+| Maps the file | A mapping is the kernel's cache, whatever the keeper answers to the open. |
+| Opens a database with `O_NOFOLLOW` while it has a WAL, and still reads after it has changed to a rollback journal | An open file cannot be made direct later. |
+
+To cache neither makes SQLite's reads 3 to 13 times slower.

@@ -211,9 +211,10 @@ public abstract class AppRequest {
         endings.forEach(Runnable::run);
     }
 
-    /** For a reply that is leaving. It covers every commit that the app has been told is saved. */
+    /** For a reply that is leaving. It covers every commit that the app has been told is saved, and the save that it waited for. */
     protected final BindingVersion bindingVersion() {
-        return tenure.tenure().version();
+        BindingVersion version = tenure.tenure().version();
+        return volumeGate == null ? version : version.with(volumeGate.mark());
     }
 
     final AppTenure tenure() {

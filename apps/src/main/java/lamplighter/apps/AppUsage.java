@@ -73,6 +73,7 @@ final class AppUsage {
                 app.takesRoom() && (app.isStarting() || !app.isAwake()),
                 app.takesRoom() ? tenure.routed() : null,
                 trouble,
-                trouble == null ? null : app.failingFor().toMillis());
+                trouble == null ? null : app.failingFor().toMillis(),
+                app.volume.mark());
     }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.Notice;
@@ -18,6 +19,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.VolumeKeys;
+import lamplighter.protocol.state.app.VolumeMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     /** After the claim, an app that is wanted asks for its volume once it has read its state. */
     private static final Duration KEPT_AFTER_CLAIM = LoadedVolume.LONGEST_WAIT;
 
+    /** Beyond it, those that were heard of first are forgotten. */
+    private static final int MOST_MARKS = 16_384;
+
     private record Expected(Notice notice, LoadedVolume volume) {}
 
     final VolumeSurvey survey;
@@ -41,6 +46,9 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     private final AppEvents events;
     private final Map<AppId, Expected> expected = new LinkedHashMap<>();
     private final Set<HeldVolume> resting = new LinkedHashSet<>();
+
+    /** What earlier owners' beats and replies have told. */
+    private final SequencedMap<String, Long> marks = new LinkedHashMap<>();
 
     BoxVolumes(BoxContext box, AppHost host) {
         this.box = box;
@@ -81,6 +89,18 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         }
         loaded.close();
         return null;
+    }
+
+    void hear(VolumeMark told) {
+        marks.merge(told.volume(), told.mark(), Math::max);
+        if (marks.size() > MOST_MARKS) {
+            marks.pollFirstEntry();
+        }
+    }
+
+    /** The least mark that the volume's head must have. */
+    long floorOf(AppVolume stored) {
+        return Math.max(stored.mark(), marks.getOrDefault(VolumeMark.of(stored).volume(), 0L));
     }
 
     LoadedVolume load(AppVolume stored) {
@@ -176,7 +196,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
                     && notice.binding().sequence() == sequence - 1
                     && notice.binding().orders().isEmpty()
                     && notice.wasInUse()) {
-                ahead.volume().open(notice.generation(), ahead.volume().volume().mark());
+                ahead.volume().open(notice.generation(), floorOf(ahead.volume().volume()));
             }
         }
     }
@@ -197,6 +217,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     void closeExpected() {
         List<Expected> all = List.copyOf(expected.values());
         expected.clear();
+        marks.clear(); // A recovery may be what has ended it.
         all.forEach(ahead -> ahead.volume().close());
     }
 }

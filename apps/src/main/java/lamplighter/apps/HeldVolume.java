@@ -11,6 +11,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.volume.Retention;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The volume of one {@link App}. It is opened before the app's first run under this tenure, and stays open through its sleeps. A run has
  * ended only once its last save has, so that comes before a sleep, a release and the next run.
  *
- * <p>The app's record has the volume's id before the volume is made, its first mark before the app runs, and its last mark before the
- * app leaves. So a head that the bucket has lost is never taken for a new volume.
+ * <p>The app's record has the volume's id before the volume is made, its first mark before the app runs, its last mark before the
+ * app leaves, and one now and then in between. So a head that the bucket has lost is never taken for a new volume.
  */
 final class HeldVolume implements LoadedVolume.Holder {
     /** An object that is missing may be found so only by a run, so each try may cost a start. */
@@ -28,6 +29,10 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     private static final Duration LATE_WRITES_WITHIN = Duration.ofMillis(20);
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(5);
+
+    /** Each costs a write of the binding. It bounds what a head can lose unseen when no beat or edge tells the heir. */
+    private static final Duration RECORD_EVERY = Duration.ofMinutes(10);
+
     private static final Duration STUCK_AFTER = Duration.ofSeconds(10);
 
     /** How an opening went. */
@@ -59,6 +64,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** The latest mark that the app's record has, or will have with the slot's next write. */
     private long recorded;
 
+    private LocalTick recordedAt = LocalTick.LONG_AGO;
     private boolean owesMark;
     private boolean looksSoon;
     private boolean awaitsVerdict;
@@ -130,8 +136,9 @@ final class HeldVolume implements LoadedVolume.Holder {
         }
         loaded = volume;
         recorded = stored.mark();
+        recordedAt = began;
         volume.passTo(this);
-        volume.open(tenure.generation(), stored.mark());
+        volume.open(tenure.generation(), volumes.floorOf(stored));
         volume.awaitOpen(isOpen -> {
             LoadedVolume.End end = volume.end();
             if (isOpen && recorded == 0) {
@@ -245,6 +252,9 @@ final class HeldVolume implements LoadedVolume.Holder {
             volumes.survey.add(
                     VolumeUse.of(tenure.app().name(), loaded.bytes(), version.volumeBytes(), trouble() != null),
                     loaded.takeSaves());
+            if (!traffic.now().isBefore(recordedAt.plus(RECORD_EVERY)) && loaded.hasChanged()) {
+                record(loaded);
+            }
         }
         if (isInUse && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
             measuredAt = traffic.now();
@@ -277,10 +287,19 @@ final class HeldVolume implements LoadedVolume.Holder {
     private void recordMark() {
         if (owesMark && loaded != null && (loaded.isSettled() || !loaded.isOpen())) {
             owesMark = false;
-            if (recorded > 0 && loaded.hasChanged() && loaded.volume().mark() > recorded) {
-                recorded = loaded.volume().mark();
-                tenure.volumeSaved(loaded.volume(), _ -> {});
+            LoadedVolume.End end = loaded.end();
+            // A loss may have shown only by a mark that this box was told of, and the next box must see it too.
+            if (loaded.hasChanged() || (end != null && end.cause() == Keeper.Cause.STATE_LOST)) {
+                record(loaded);
             }
+        }
+    }
+
+    private void record(LoadedVolume volume) {
+        if (recorded > 0 && volume.volume().mark() > recorded) {
+            recorded = volume.volume().mark();
+            recordedAt = traffic.now();
+            tenure.volumeSaved(volume.volume(), _ -> {});
         }
     }
 
@@ -398,6 +417,12 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     // Questions.
 
+    /** For the beat. Null until something has been written. */
+    @Nullable
+    VolumeMark mark() {
+        return loaded != null && loaded.isOpen() && loaded.hasChanged() ? VolumeMark.of(loaded.volume()) : null;
+    }
+
     boolean isLoaded() {
         return loaded != null;
     }
@@ -441,6 +466,7 @@ final class HeldVolume implements LoadedVolume.Holder {
             return;
         }
         loaded = volumes.inherit(saved);
+        recordedAt = traffic.now();
         recorded = 1; // The record has at least the first mark, and a later one is never lowered.
         loaded.passTo(this);
         rest();

@@ -35,6 +35,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
@@ -339,6 +340,11 @@ public final class HostedApps implements Apps {
             box.footprintOf(app).expect(perMinute, cost.resources(), traffic.now());
             box.footprintOf(app).expectStart(Duration.ofMillis(cost.startMillis()));
         });
+    }
+
+    @Override
+    public void volumeWasSaved(VolumeMark mark) {
+        traffic.execute(() -> box.volumes.hear(mark));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.state.app.VolumeMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,10 @@ final class ReplyGate {
         } else {
             request.failUnsaved("what it wrote is not known to be saved");
         }
+    }
+
+    VolumeMark mark() {
+        return VolumeMark.of(volume.volume());
     }
 
     void cancel() {

@@ -5,6 +5,7 @@ import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -207,6 +208,21 @@ class VolumeTest {
         box.pass(1);
         assertThat(markWhenVacated).isCompletedWithValue(2L);
         assertThat(keeper.stillOpen()).isZero();
+    }
+
+    @Test
+    void theMarkOfAnAppThatStaysAwakeIsRecordedEveryTenMinutes() {
+        wake(shop);
+        var marks = new LinkedHashSet<Long>();
+        for (int minute = 0; minute < 25; minute++) {
+            files().write();
+            shop.visit();
+            box.pass(60);
+            marks.add(shop.volume.mark());
+        }
+
+        assertThat(marks).hasSize(3);
+        assertThat(box.runs).hasSize(1);
     }
 
     @Test

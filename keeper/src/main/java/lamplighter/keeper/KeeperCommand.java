@@ -1,7 +1,5 @@
 package lamplighter.keeper;
 
-import lamplighter.keeper.loop.Loop;
-import lamplighter.keeper.cache.Eraser;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import lamplighter.keeper.bucket.BucketClient;
 import lamplighter.keeper.cache.DiskCache;
+import lamplighter.keeper.cache.Eraser;
+import lamplighter.keeper.loop.Loop;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.HeapKeeper;
 import lamplighter.node.LogOptions;

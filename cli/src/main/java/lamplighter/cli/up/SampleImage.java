@@ -1,9 +1,7 @@
 package lamplighter.cli.up;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Optional;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -11,6 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import lamplighter.runner.process.Program;
 
 /** Containers' root folders for {@code up}. They are made of the machine's own programs, so nothing is downloaded. */
@@ -34,12 +35,18 @@ final class SampleImage {
         write(root, "guestbook.sh");
         program(root.resolve("bin/sqlite3"), Files.readAllBytes(Path.of(sqlite.get())));
         Process ldd = new ProcessBuilder("ldd", sqlite.get()).start();
-        Matcher library = Pattern.compile("/(\\S+) \\(0x").matcher(new String(ldd.getInputStream().readAllBytes(), UTF_8));
+        Matcher library = Pattern.compile("/(\\S+) \\(0x")
+                .matcher(new String(ldd.getInputStream().readAllBytes(), UTF_8));
         while (library.find()) {
             // The loader must lie where the program names it. It finds the others in /lib.
             Path source = Path.of("/", library.group(1));
             byte[] content = Files.readAllBytes(source);
-            program(root.resolve(source.getFileName().toString().startsWith("ld-") ? library.group(1) : "lib/" + source.getFileName()), content);
+            program(
+                    root.resolve(
+                            source.getFileName().toString().startsWith("ld-")
+                                    ? library.group(1)
+                                    : "lib/" + source.getFileName()),
+                    content);
         }
         return true;
     }

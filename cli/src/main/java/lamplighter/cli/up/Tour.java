@@ -1,10 +1,10 @@
 package lamplighter.cli.up;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.List;
 import lamplighter.cli.common.Table;
 import lamplighter.cli.common.Words;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code up} prints once the fleet serves: where everything is, and what to try. */
 final class Tour {
@@ -92,7 +92,8 @@ final class Tour {
                                 "command=" + SampleImage.COMMAND,
                                 "volume=/data")),
                         Shell.lamplighter(List.of("hosts", "add", "guestbook.example.com", "--app", "guestbook")),
-                        "-H 'Host: guestbook.example.com' http://" + fleet.edges().getFirst().listen() + "/",
+                        "-H 'Host: guestbook.example.com' http://"
+                                + fleet.edges().getFirst().listen() + "/",
                         Shell.quote(home.toString()));
     }
 }

@@ -135,7 +135,8 @@ public final class UpCommand implements Callable<Integer> {
         Path images = Files.createDirectories(home.resolve("images"));
         var flags = new ArrayList<>(
                 List.of("--app-runtime", runtime == null ? "runc" : runtime, "--app-image-dir", images.toString()));
-        flags.addAll(image == null ? SampleImage.writeCounter(images.resolve("counter")) : List.of("--app-image", image));
+        flags.addAll(
+                image == null ? SampleImage.writeCounter(images.resolve("counter")) : List.of("--app-image", image));
         return flags;
     }
 

@@ -79,7 +79,8 @@ public final class DiskCache {
     void eraseUnused(Predicate<String> unwanted) {
         var gone = new ArrayList<Path>();
         synchronized (this) {
-            for (Holding holding : Maps.filterKeys(new LinkedHashMap<>(holdings), unwanted::test).values()) {
+            for (Holding holding : Maps.filterKeys(new LinkedHashMap<>(holdings), unwanted::test)
+                    .values()) {
                 if (holding.users == 0) {
                     List.copyOf(holding.objects).forEach(object -> forget(holding, object, gone));
                     forgetIfEmpty(holding, gone);

@@ -379,8 +379,11 @@ final class Incarnation {
         Holdings held = holdings;
         if (held != null) {
             Optional.ofNullable(notice.seen()).ifPresent(held::hear);
-            signed.read(Receipt.Seals.class, requireNonNull(follower.head()))
-                    .filter(seals ->
+            Optional<Receipt.Seals> current = signed.read(Receipt.Seals.class, requireNonNull(follower.head()));
+            if (current.isPresent() && notice.saved() != null) { // A recovery voids them.
+                notice.saved().forEach(held::hear);
+            }
+            current.filter(seals ->
                             held.inheritsBy(seals) && signed.isByMemberOf(follower.roster(), surroundings.signer()))
                     .ifPresent(held::inherit);
         }

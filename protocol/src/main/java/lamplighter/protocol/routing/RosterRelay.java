@@ -92,7 +92,8 @@ final class RosterRelay {
                 .forEach((slot, heir) -> slotsByHeir
                         .computeIfAbsent(heir, _ -> new ArrayList<>())
                         .add(slot));
-        slotsByHeir.forEach((heir, slots) -> sessions.tell(List.of(heir), new ToBox.Sealed(receipt, seen.of(slots))));
+        slotsByHeir.forEach((heir, slots) ->
+                sessions.tell(List.of(heir), new ToBox.Sealed(receipt, seen.of(slots), seen.volumesOf(slots))));
     }
 
     private void written(Receipt.Revision signed, RosterUpdate update) {

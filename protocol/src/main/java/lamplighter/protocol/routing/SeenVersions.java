@@ -2,10 +2,12 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.ToEdge;
@@ -19,16 +21,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A box can confirm a commit and die before any beat tells of it. If the store then forgets that write, the bucket looks as if it
  * had never been made, and only the edge that carried the reply knows better. It tells the heir before the claim, and checks each
- * claim before it sends a request there.
+ * claim before it sends a request there. It tells the heir of the last saves of volumes too, which the heir checks as it opens them.
  */
 final class SeenVersions {
     /** Beats tell of all but the last second or two. The disk is for a store that has lost those as well. */
     private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
 
+    /** At least, and at most twice as long. By then a beat has told of a save, or its box has been sealed. */
+    private static final Duration SAVES_KEPT_FOR = Duration.ofMinutes(1);
+
+    /** About 25 KB of one notice. The beat alone tells of any others. */
+    private static final int MOST_MARKS_TOLD = 1024;
+
+    private record Save(long generation, VolumeMark mark) {}
+
     private final Context context;
     private final RosterFollower follower;
     private final EdgeDisk disk;
     private final Map<Integer, BindingVersion> bySlot = new ConcurrentHashMap<>();
+
+    /** By slot, and then by volume. */
+    private volatile Map<Integer, Map<String, Save>> saves = new ConcurrentHashMap<>();
+
+    private Map<Integer, Map<String, Save>> olderSaves = Map.of();
     private volatile boolean isSaved = true;
     private boolean hasRecalled;
 
@@ -42,9 +57,45 @@ final class SeenVersions {
     void note(int slot, BindingVersion version) {
         BindingVersion known = bySlot.get(slot);
         if (known == null || version.isAfter(known)) {
-            bySlot.merge(slot, version, (was, next) -> next.isAfter(was) ? next : was);
+            bySlot.merge(slot, version.with(null), (was, next) -> next.isAfter(was) ? next : was);
             isSaved = false;
         }
+        VolumeMark mark = version.saved();
+        if (mark != null) {
+            saves.computeIfAbsent(slot, _ -> new ConcurrentHashMap<>())
+                    .merge(mark.volume(), new Save(version.generation(), mark), SeenVersions::later);
+        }
+    }
+
+    private static Save later(Save one, Save other) {
+        boolean isLater = other.generation() == one.generation()
+                ? other.mark().mark() > one.mark().mark()
+                : other.generation() > one.generation();
+        return isLater ? other : one;
+    }
+
+    private void forgetOldSaves() {
+        olderSaves = saves;
+        saves = new ConcurrentHashMap<>();
+        context.after(SAVES_KEPT_FOR, this::forgetOldSaves);
+    }
+
+    /** For the heir of these slots. Null if there is nothing to tell. */
+    @Nullable
+    List<VolumeMark> volumesOf(Collection<Integer> slots) {
+        var latest = new TreeMap<String, Save>();
+        for (int slot : slots) {
+            for (var kept : List.of(olderSaves, saves)) {
+                kept.getOrDefault(slot, Map.of())
+                        .forEach((volume, save) -> latest.merge(volume, save, SeenVersions::later));
+            }
+        }
+        List<VolumeMark> marks = latest.values().stream()
+                .filter(save -> save.generation() > follower.roster().floor())
+                .limit(MOST_MARKS_TOLD)
+                .map(Save::mark)
+                .toList();
+        return marks.isEmpty() ? null : marks;
     }
 
     /** A first heir may serve, and die, before any beat tells of its claim. */
@@ -62,6 +113,7 @@ final class SeenVersions {
             disk.replies()
                     .filter(saved -> saved.cluster().equals(head.cluster()) && saved.floor() == head.floor())
                     .ifPresent(saved -> saved.versions().forEach(this::note));
+            context.after(SAVES_KEPT_FOR, this::forgetOldSaves);
             context.after(SAVE_EVERY, this::save);
         }
     }

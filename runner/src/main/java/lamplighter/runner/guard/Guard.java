@@ -1,6 +1,5 @@
 package lamplighter.runner.guard;
 
-import lamplighter.runner.volumes.KeeperLink;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
@@ -35,6 +34,7 @@ import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.VolumeMount;
 import lamplighter.runner.sockets.StrandedSockets;
+import lamplighter.runner.volumes.KeeperLink;
 import lamplighter.runner.volumes.Volumes;
 import org.jspecify.annotations.Nullable;
 

@@ -15,6 +15,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
@@ -197,6 +198,9 @@ public interface Apps {
 
     /** What its last owner said of an app that may come here. It orders preparations and starts, and reserves their memory. */
     default void expect(AppRef app, int perMinute, Cost cost) {}
+
+    /** An earlier owner has saved that volume so far. It comes before the opening, or is of no use. */
+    default void volumeWasSaved(VolumeMark mark) {}
 
     /** Whether an app that was woken for a {@linkplain Want#FAILOVER failover} may not have started yet. */
     default boolean hasOrphansToStart() {

@@ -22,6 +22,7 @@ import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.LoadNews;
@@ -319,6 +320,10 @@ public final class Holdings {
     /** What an edge's visitors have seen of these bindings. No older version is claimed. */
     public void hear(Sequences seen) {
         reads.peers().hear(seen);
+    }
+
+    public void hear(VolumeMark seen) {
+        apps.volumeWasSaved(seen);
     }
 
     public void reconcile() {

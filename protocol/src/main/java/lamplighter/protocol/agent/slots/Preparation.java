@@ -193,6 +193,7 @@ final class Preparation {
                     .flatMap(beat -> beat.load().apps().stream())
                     .filter(app -> app.slot() == inheritance.slot)
                     .toList();
+            awake.stream().flatMap(app -> Stream.ofNullable(app.saved())).forEach(ownership.apps()::volumeWasSaved);
             // An owner that has stopped the apps for the handover lists none.
             if (inheritance.awake == null || !awake.isEmpty()) {
                 inheritance.awake = awake;

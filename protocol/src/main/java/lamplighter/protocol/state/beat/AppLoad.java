@@ -18,6 +18,7 @@ import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Resources;
+import lamplighter.protocol.state.app.VolumeMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param routed null if heirs are not to wake it
  * @param trouble why its requests fail, or null
  * @param troubleMillis for how long they have failed on this box; null with no trouble
+ * @param saved how far its volume has come, if that is open
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({
@@ -48,7 +50,8 @@ import org.jspecify.annotations.Nullable;
     "starting",
     "routed",
     "trouble",
-    "troubleMillis"
+    "troubleMillis",
+    "saved"
 })
 public record AppLoad(
         String app,
@@ -62,7 +65,8 @@ public record AppLoad(
         boolean starting,
         @Nullable Routed routed,
         @Nullable String trouble,
-        @Nullable Long troubleMillis) {
+        @Nullable Long troubleMillis,
+        @Nullable VolumeMark saved) {
     /** An app that has had no request for this long is no longer reported. */
     public static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
 
@@ -89,7 +93,37 @@ public record AppLoad(
             int lasting,
             @Nullable String trouble,
             @Nullable Long troubleMillis) {
-        this(app, id, slot, perMinute, open, lasting, Resources.NONE, 0, false, null, trouble, troubleMillis);
+        this(app, id, slot, perMinute, open, lasting, Resources.NONE, 0, false, null, trouble, troubleMillis, null);
+    }
+
+    /** Of an app with no volume. */
+    public AppLoad(
+            String app,
+            @Nullable AppId id,
+            int slot,
+            int perMinute,
+            int open,
+            int lasting,
+            Resources uses,
+            long startMillis,
+            boolean starting,
+            @Nullable Routed routed,
+            @Nullable String trouble,
+            @Nullable Long troubleMillis) {
+        this(
+                app,
+                id,
+                slot,
+                perMinute,
+                open,
+                lasting,
+                uses,
+                startMillis,
+                starting,
+                routed,
+                trouble,
+                troubleMillis,
+                null);
     }
 
     public Cost cost() {
@@ -110,8 +144,20 @@ public record AppLoad(
     @JsonValue
     List<@Nullable Object> stored() {
         List<@Nullable Object> fields = Arrays.asList(
-                app, id, slot, perMinute, open, lasting, uses, startMillis, starting, routed, trouble, troubleMillis);
-        return troubleMillis == null ? fields.subList(0, fields.size() - 1) : fields;
+                app,
+                id,
+                slot,
+                perMinute,
+                open,
+                lasting,
+                uses,
+                startMillis,
+                starting,
+                routed,
+                trouble,
+                troubleMillis,
+                saved);
+        return fields.subList(0, fields.size() - (saved != null ? 0 : troubleMillis != null ? 1 : 2));
     }
 
     /** Whether it only says that the list of apps in trouble is cut. */
@@ -183,6 +229,18 @@ public record AppLoad(
                 ? null
                 : new Routed(routed.catalog(), routed.offset(), routed.age() + seconds, routed.proof());
         return new AppLoad(
-                app, id, slot, perMinute, open, lasting, uses, startMillis, starting, later, trouble, troubleMillis);
+                app,
+                id,
+                slot,
+                perMinute,
+                open,
+                lasting,
+                uses,
+                startMillis,
+                starting,
+                later,
+                trouble,
+                troubleMillis,
+                saved);
     }
 }

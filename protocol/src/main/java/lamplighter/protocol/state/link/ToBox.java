@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.RosterUpdate;
 import lamplighter.protocol.state.roster.Sequences;
@@ -99,10 +100,13 @@ public sealed interface ToBox {
     /** A {@link ToEdge.ForMember} from the member with that number. */
     record FromMember(int from, HeirNote note) implements ToBox {}
 
-    /** A warden's {@link ToEdge.Sealed}, for an heir that it names, with what the edge's visitors have seen of that heir's new slots. */
-    record Sealed(Signed receipt, @Nullable Sequences seen) implements ToBox {
+    /** A warden's {@link ToEdge.Sealed}, for an heir that it names, with what the edge's visitors have seen of that heir's new slots and their volumes. */
+    record Sealed(
+            Signed receipt,
+            @Nullable Sequences seen,
+            @Nullable List<VolumeMark> saved) implements ToBox {
         public Sealed(Signed receipt) {
-            this(receipt, null);
+            this(receipt, null, null);
         }
     }
 

@@ -1,0 +1,13 @@
+# An heir serves a volume whose last saves the store has forgotten
+
+**A stated limit.** `ForgottenSaveTest.nobodyTellsTheHeirIfTheEdgeDiesWithTheBoxBeforeABeat` shows it, and is expected to fail.
+
+**Proof.** Take two histories. In one the owner dies just before a save. In the other the save lands, its reply leaves, the box and the edge that carried the reply die before the next beat, and the
+store forgets the save. The bucket and every living node are the same in both. The heir must serve in the first, so it serves in the second.
+
+**What is noticed.** The owner's next save is refused. An heir refuses a head that is older than the app's record, the owner's last beat, or a reply that a living edge has carried.
+[The design](../forgotten-saves.md) has the costs.
+
+**What is missed, though it could be known.** An heir does not wait for a beat or an edge, so what they tell after its opening is too late. That happens when a large fleet loses a site,
+and when a box comes back under its name before any heir has read its beat. A beat lists only so many apps. An edge hears nothing of a WebSocket's later frames, of packets or of jobs,
+and keeps marks only in memory. The record then bounds the unseen loss to ten minutes of saves.

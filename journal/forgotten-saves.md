@@ -1,0 +1,21 @@
+# Telling heirs how far a volume had come
+
+**Problem.** An app's record had its volume's mark from the first opening and from each sleep. If the store took the head back while the app was awake, and the box died before its next save, the heir
+served the older files in silence, however much they lacked. `ForgottenSaveTest` showed that in the simulator.
+
+| where the mark goes | cost | verdict |
+|---|---|---|
+| Into the record at each save | A second put for each reply, from the bindings' budget | Not built. The head exists to avoid that. |
+| **Into the record every ten minutes,** if it has risen | At most one write of the binding in that time for each app that writes | Kept. It alone outlasts every node. By itself it leaves ten minutes unseen. |
+| **Into the beat's entry for the app** | About 25 bytes for an app that has written. No request, since heirs read that beat to wake the apps. | Kept. By itself it leaves one beat's period unseen. |
+| **Into each reply,** which the edge remembers for a minute or two, and adds to the notice of a seal | About 20 bytes on a reply, and an update of a map | Kept. It covers that last period, as [for commits](edges-remember.md). |
+| Into the roster, as bindings' sequences are | One number for each volume in every snapshot | Not built. There are far more volumes than slots. |
+| The heir waits for the beat before it opens | A read on the path of every failover, and thousands when a site dies | Not built, by rule 26. |
+| The heir looks for objects that are newer than its head | A listing | Not built. An upload that was never confirmed looks the same. |
+
+The costs are counted from the formats, and were not timed.
+
+A mark names its volume by the last 12 digits of the id, since a restore may give the app a new volume with a lower mark. An heir that finds a loss by such a mark stores it in the record, or its
+own heir would serve. A recovery voids what edges and boxes have heard. The app is refused as `state-lost`, and the fleet runs on, since no other app depends on that head.
+
+`mark.pml` has the rule, and [a limit](bugs/forgotten-save.md) remains.
