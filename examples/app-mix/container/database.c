@@ -7,6 +7,7 @@
 #include <sqlite3.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <string.h>
 
 #define ROW_OF(write) "((" write ") * 2654435761 %% %ld + 1)"
 
@@ -17,8 +18,8 @@ static sqlite3 *database;
 static long rows;
 
 static int keep_first(void *result, int columns, char **values, char **names) {
-  (void)columns, (void)names;
-  return values[0] && sscanf(values[0], "%ld", (long *)result) != 1;
+  (void)columns;
+  return values[0] && strcmp(names[0], "journal_mode") && sscanf(values[0], "%ld", (long *)result) != 1;
 }
 
 // Runs statements, and returns the number in the last row that they gave. With no row, or an error, that is -1.
@@ -65,6 +66,7 @@ static long add(void) {
 
 // Each step also rewrites old rows, so that the file is not stored in the order in which it is read.
 int grow_database(void) {
+  run("pragma journal_mode = delete"); // With a WAL, the volume would get every new row twice.
   long last = run("begin;"
                   "insert into notes select id, 0, randomblob(1000) from (with recursive new (id) as ("
                   "  select coalesce(max(id), 0) + 1 from notes union all select id + 1 from new limit %d"
@@ -74,6 +76,8 @@ int grow_database(void) {
                   ") select id from old);"
                   "commit; select max(id) from notes",
                   ROWS_PER_STEP, rows, (rows < ROWS_PER_STEP ? rows : ROWS_PER_STEP) / REWRITTEN_ONE_IN);
+  if (last >= rows && setting("WAL") && run("pragma journal_mode = wal; select count(*) from pragma_journal_mode where journal_mode = 'wal'") != 1)
+    return -1;
   return last < 0 ? -1 : last < rows;
 }
 

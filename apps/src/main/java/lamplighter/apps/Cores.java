@@ -85,6 +85,10 @@ final class Cores {
         return (int) Math.max(0, Math.min((double) places, most));
     }
 
+    boolean startsAnOrphan() {
+        return starts.stream().anyMatch(start -> start.urgency == Urgency.ORPHAN);
+    }
+
     /** However much the machine has free. */
     int placesInAll() {
         return mostStarts - starts.size();

@@ -175,17 +175,18 @@ final class EarlyRuns implements Arrivals.Listener {
                 .filter(one -> one.triesLeft > 0 && !has(one.notice.app().id()))
                 .sorted(Comparator.comparingDouble(Expected::worth).reversed())
                 .toList();
+        // First, so that it goes on whatever throws.
+        ticking = !waiting.isEmpty() && !box.retired;
+        if (ticking) {
+            box.host.traffic().after(TICK, this::tick);
+        }
         for (Expected one : waiting) {
             if (!box.leaseRuns() || !box.host.starts().hasEarlyTurn()) {
                 break;
             } else if (one.nextTry.isBefore(now)) {
-                launch(one);
                 one.nextTry = now.plus(Room.FULL_FOR);
+                launch(one);
             }
-        }
-        ticking = !waiting.isEmpty() && !box.retired;
-        if (ticking) {
-            box.host.traffic().after(TICK, this::tick);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -16,8 +17,8 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppImage;
 
 /**
- * Fetches the images that this box keeps as a standing heir: in order, one at a time from each source, and with what everything else
- * leaves of the machine. The store of images bounds their share of the disk, and refuses a fetch beyond it.
+ * Fetches the images that this box keeps as a standing heir: in order, one at a time from each source, and none begins while
+ * orphans need the machine. The store of images bounds their share of the disk, and refuses a fetch beyond it.
  */
 final class ImageReserve {
     /** The store gives up a kept image when apps need the room. Checking one that it still has asks no registry. */
@@ -31,6 +32,7 @@ final class ImageReserve {
     private static final Next AT_ONCE = new Next(LocalTick.LONG_AGO, FIRST_RETRY);
 
     private final Preparer.Fetch images;
+    private final BooleanSupplier hasOrphans;
     private final Scheduler traffic;
     private final AppEvents events;
     private final Set<String> busySources = new HashSet<>();
@@ -42,7 +44,8 @@ final class ImageReserve {
 
     private Timer tick = Timer.NONE;
 
-    ImageReserve(Preparer.Fetch images, Scheduler traffic, AppEvents events) {
+    ImageReserve(Preparer.Fetch images, BooleanSupplier hasOrphans, Scheduler traffic, AppEvents events) {
+        this.hasOrphans = hasOrphans;
         this.images = images;
         this.traffic = traffic;
         this.events = events;
@@ -69,7 +72,7 @@ final class ImageReserve {
     }
 
     private void fetchDue() {
-        for (AppImage image : List.copyOf(wanted.values())) {
+        for (AppImage image : hasOrphans.getAsBoolean() ? List.<AppImage>of() : List.copyOf(wanted.values())) {
             if (next.getOrDefault(image.digest(), AT_ONCE).at().isBefore(traffic.now())
                     && busySources.add(image.asDefinition().imageSource())) {
                 fetch(image);

@@ -108,6 +108,7 @@ public final class Preparer {
     private final Multiset<String> fetching = HashMultiset.create();
 
     private @Nullable StartQueue starts;
+    private int fetchesForOrphans;
     private Timer nextTurn = Timer.NONE;
 
     /**
@@ -120,7 +121,11 @@ public final class Preparer {
         this.imageOnly = imageOnly;
         this.lead = lead;
         this.traffic = traffic;
-        reserve = new ImageReserve(imageOnly, traffic, events);
+        reserve = new ImageReserve(imageOnly, this::hasOrphans, traffic, events);
+    }
+
+    private boolean hasOrphans() {
+        return fetchesForOrphans > 0 || requireNonNull(starts).hasOrphans();
     }
 
     ImageReserve reserve() {
@@ -253,7 +258,10 @@ public final class Preparer {
         AppRef app = job.app();
         LocalTick began = traffic.now();
         fetching.add(job.definition().imageSource());
+        int forOrphan = job.urgency() == Urgency.ORPHAN ? 1 : 0;
+        fetchesForOrphans += forOrphan;
         Consumer<Optional<String>> ended = failure -> {
+            fetchesForOrphans -= forOrphan;
             running.remove(app, job);
             if (failure.isPresent()) {
                 end(job, failure.get());

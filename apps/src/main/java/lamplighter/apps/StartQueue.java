@@ -25,6 +25,8 @@ import lamplighter.protocol.state.app.Resources;
 public final class StartQueue {
     private static final Duration TICK = Duration.ofMillis(10);
 
+    private static final Duration PAUSE_AFTER_A_BUG = Duration.ofMillis(250);
+
     /** Nobody knows an image's size before it has come. */
     private static final long DISK_PER_FETCH = 64L << 20;
 
@@ -133,8 +135,28 @@ public final class StartQueue {
         return machine.freeDiskBytes() >= DISK_PER_FETCH * (1 + others + cores.fetching());
     }
 
+    /** Whether an orphan waits for its start, or is starting. */
+    boolean hasOrphans() {
+        return cores.startsAnOrphan() || queued.keySet().stream().anyMatch(StartQueue::isOrphan);
+    }
+
+    /** It goes on whatever throws, or one bug would end all starts for good. */
     private void tick() {
         ticking = true;
+        Duration pause = PAUSE_AFTER_A_BUG;
+        try {
+            review();
+            pause = TICK;
+        } finally {
+            takingTurns = false;
+            ticking = !queued.isEmpty();
+            if (ticking) {
+                nextTick = traffic.after(pause, this::tick);
+            }
+        }
+    }
+
+    private void review() {
         // A fetch may outlast its visitors, and its failure must still be told.
         queued.keySet().stream()
                 .filter(app -> !app.isWanted() && !isFetching(app))
@@ -143,11 +165,6 @@ public final class StartQueue {
         owedRoom.retainAll(queued.keySet());
         takingTurns = true;
         waitsForCores = !queued.isEmpty() && !takeTurns();
-        takingTurns = false;
-        ticking = !queued.isEmpty();
-        if (ticking) {
-            nextTick = traffic.after(TICK, this::tick);
-        }
     }
 
     private void tickAtOnce() {
@@ -226,14 +243,24 @@ public final class StartQueue {
                 }
                 continue;
             }
-            AwaitedImage image = imageOf(app);
-            if (image.state() == AwaitedImage.State.AT_HAND
-                    && app.hasVolumeFor(image.pinned())
-                    && admit(app, image, round)) {
+            if (takeTurn(app, round)) {
                 places.merge(turn.urgency(), -1, Integer::sum);
             }
         }
         return hadTurns;
+    }
+
+    /** Returns whether it has taken a place. One whose turn throws misses the next, so that those behind it get theirs. */
+    private boolean takeTurn(App app, Room.Round round) {
+        try {
+            AwaitedImage image = imageOf(app);
+            return image.state() == AwaitedImage.State.AT_HAND
+                    && app.hasVolumeFor(image.pinned())
+                    && admit(app, image, round);
+        } catch (RuntimeException e) {
+            queued.replace(app, traffic.now().plus(PAUSE_AFTER_A_BUG.multipliedBy(4)));
+            throw e;
+        }
     }
 
     /** The sort is stable, so among equals the first to come goes first. */

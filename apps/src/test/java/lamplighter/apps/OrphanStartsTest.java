@@ -3,10 +3,12 @@ package lamplighter.apps;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.agent.slots.Want;
+import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.beat.Cost;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +95,18 @@ class OrphanStartsTest {
         assertThat(box.apps.hasOrphansToStart()).isTrue();
         box.pass(2);
         assertThat(box.apps.hasOrphansToStart()).isFalse();
+    }
+
+    @Test
+    void noStandingFetchBeginsWhileAnOrphanStarts() {
+        orphan("shop", 1, 3);
+        box.pass(0.1);
+
+        box.apps.keepImages(List.of(new AppImage(box.app("blog").app(), "absent", "0".repeat(64), 1)));
+        box.pass(2.5);
+        assertThat(box.fetched).isEmpty();
+        box.pass(2);
+        assertThat(box.fetched).containsExactly("image of blog");
     }
 
     private TestApp orphan(String name, int perMinute, double startCpu) {

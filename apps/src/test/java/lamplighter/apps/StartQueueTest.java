@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +48,18 @@ class StartQueueTest {
 
         assertThat(box.runs).hasSize(6);
         assertThat(storm).allSatisfy(app -> assertThat(app.versionsServed).hasSize(1));
+    }
+
+    @Test
+    void aStartThatThrowsEndsNoOther() {
+        box.app("odd").startThrows = true;
+        box.app("odd").visit();
+        assertThatThrownBy(() -> box.pass(0.5)).hasMessage("a bug");
+
+        box.app("shop").visit();
+        box.pass(0.9);
+
+        assertThat(box.app("shop").answers).containsExactly("200 from version 0");
     }
 
     @Test

@@ -326,6 +326,7 @@ final class TestBox implements Machine, Tenure, Gate {
         long size = 10;
         int status = 200;
         boolean stuck;
+        boolean startThrows;
 
         /** For which each client takes its reply, once that has begun. */
         Duration download = Duration.ZERO;
@@ -495,6 +496,9 @@ final class TestBox implements Machine, Tenure, Gate {
     private final class Starter implements AppRun.Starter {
         @Override
         public AppRun start(RunTenure tenure, AppRun.Listener listener) {
+            if (app(tenure.app().name()).startThrows) {
+                throw new IllegalStateException("a bug");
+            }
             var run = new Run(tenure.app(), tenure.definition(), tenure.volume(), listener);
             run.tenure = tenure;
             return run;

@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import static java.lang.System.Logger.Level.ERROR;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -22,7 +23,16 @@ public record TrafficThread(EventLoop loop) implements Scheduler {
 
     @Override
     public Timer after(Duration delay, Runnable task) {
-        var due = loop.schedule(task, delay.toNanos(), NANOSECONDS);
+        var due = loop.schedule(() -> runAloud(task), delay.toNanos(), NANOSECONDS);
         return () -> due.cancel(false);
+    }
+
+    /** The loop would leave a failure in the timer's future, where nobody looks. */
+    private static void runAloud(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            System.getLogger(TrafficThread.class.getName()).log(ERROR, "a timer of the box's apps failed", e);
+        }
     }
 }

@@ -36,6 +36,7 @@ public final class Installation {
     public static void keepOwnCode() {
         var _ = ClassLoader.getSystemResource("in-no-jar");
         try (var descriptors = Files.list(OPEN_FILES)) {
+            SpawnHelper.keep();
             for (Path descriptor : descriptors.filter(Installation::isOwnJar).toList()) {
                 try (var copy = SystemCall.MEMFD_CREATE.descriptor("lamplighter.jar", MFD_CLOEXEC);
                         var bytes = Files.newOutputStream(OPEN_FILES.resolve(Integer.toString(copy.number())))) {
@@ -46,7 +47,7 @@ public final class Installation {
                             SystemCall.O_CLOEXEC);
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | ReflectiveOperationException e) {
             LOG.log(DEBUG, () -> "cannot keep a copy of this release's code: " + e);
         }
     }

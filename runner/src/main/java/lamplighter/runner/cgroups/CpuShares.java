@@ -8,6 +8,9 @@ import lamplighter.protocol.agent.slots.Urgency;
  * requests. Neither loses all of its share to them (rule 14). See journal/orphans-first.md.
  */
 final class CpuShares {
+    /** Of a run while it makes or ends its namespaces and mounts. All others of the machine wait for the locks that those take. */
+    static final int HURRIED = 4 * Cgroup.USUAL_WEIGHT;
+
     /** What nice -10 gives a thread or a session. */
     private static final int RAISED_AGENT = 930;
 
@@ -30,9 +33,8 @@ final class CpuShares {
     static int weightOf(Urgency urgency, double orphansWeight) {
         return switch (urgency) {
             case ORPHAN -> Math.clamp(Math.round(orphansWeight * Cgroup.USUAL_WEIGHT), 1, MOST_WEIGHT);
-            // Any lower, and one busy app would keep them from finishing.
-            case WANTED, PLANNED -> Cgroup.USUAL_WEIGHT / 5;
-            case STANDING -> 1;
+            // Any lower, and one busy app would keep them from finishing, and from giving up the kernel's locks.
+            case WANTED, PLANNED, STANDING -> Cgroup.USUAL_WEIGHT / 5;
         };
     }
 

@@ -88,6 +88,11 @@ final class RunCgroup implements Enclosure {
     }
 
     @Override
+    public void hurry() {
+        cgroup.setCpuWeight(CpuShares.HURRIED);
+    }
+
+    @Override
     public void promote() {
         cgroup.setCpuWeight(Cgroup.USUAL_WEIGHT);
         groups.promote(this::processes);
@@ -125,6 +130,7 @@ final class RunCgroup implements Enclosure {
             strays.gatherOnceMore(cgroup);
         }
         cgroup.kill();
+        hurry();
         groups.kill();
     }
 

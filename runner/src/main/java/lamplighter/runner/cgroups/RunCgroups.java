@@ -18,6 +18,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.linux.SendDeadline;
 import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
+import lamplighter.runner.tools.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,19 +78,28 @@ public final class RunCgroups implements Enclosures {
 
     /** It makes the cgroup at the first call. */
     @Override
-    public List<String> inBackground(Urgency urgency) {
-        Cgroup tools = shares.toolsFor(urgency);
+    public Tool toolFor(Urgency urgency) {
+        List<String> entrances = entrancesOf(shares.toolsFor(urgency), CpuShares.weightOf(urgency, 1));
         // A tool would inherit the guard's rank, for the CPU and when memory is short.
-        return entering(tools, CpuShares.weightOf(urgency, 1), "echo 1000 >/proc/self/oom_score_adj");
+        return new Tool(
+                entering(entrances.subList(0, entrances.size() - 1), "echo 1000 >/proc/self/oom_score_adj"),
+                entrances.getLast());
     }
 
     @Override
     public List<String> forKeeper() {
-        return entering(box.child("keeper"), Cgroup.USUAL_WEIGHT, "");
+        return entering(entrancesOf(box.child("keeper"), Cgroup.USUAL_WEIGHT), "");
     }
 
-    private synchronized List<String> entering(Cgroup tools, int weight, String then) {
+    private static List<String> entering(List<String> entrances, String then) {
         var line = new ArrayList<>(List.of("/bin/sh", "-c", ENTER + then + "\nexec \"$@\"", "sh"));
+        line.addAll(entrances);
+        line.add("--");
+        return List.copyOf(line);
+    }
+
+    /** The one for the CPU comes last. Each takes the kernel's lock on all cgroups, which a freeze needs too. */
+    private synchronized List<String> entrancesOf(Cgroup tools, int weight) {
         try {
             if (Files.notExists(Path.of(tools.unified()))) {
                 tools.create().setCpuWeight(weight);
@@ -97,12 +107,13 @@ public final class RunCgroups implements Enclosures {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        tools.legacy().values().forEach(folder -> line.add(folder + "/tasks"));
-        if (!tools.legacy().containsKey("cpu")) {
-            line.add(tools.unified() + "/cgroup.procs");
-        }
-        line.add("--");
-        return List.copyOf(line);
+        String cpu = tools.legacy().get("cpu");
+        var entrances = new ArrayList<String>();
+        tools.legacy().values().stream()
+                .filter(folder -> !folder.equals(cpu))
+                .forEach(folder -> entrances.add(folder + "/tasks"));
+        entrances.add(cpu != null ? cpu + "/tasks" : tools.unified() + "/cgroup.procs");
+        return entrances;
     }
 
     @Override

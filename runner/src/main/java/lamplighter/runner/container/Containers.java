@@ -22,7 +22,6 @@ import lamplighter.runner.run.LiveRun;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunKind;
 import lamplighter.runner.run.RunSpec;
-import lamplighter.runner.tools.Tool;
 
 /**
  * Starts each run from an image, in a {@link Sandbox}. The runtime stays in the foreground, so to the guard a container
@@ -48,7 +47,7 @@ final class Containers implements RunKind {
         images = new Images(
                 Path.of(settings.imageFolder()),
                 settings.allowedFolders().stream().map(Path::of).toList(),
-                urgency -> new Tool(enclosures.inBackground(urgency)),
+                enclosures::toolFor,
                 thread,
                 fetchers);
         var _ = workers("disk", 1).scheduleWithFixedDelay(this::tendImages, 0, DISK_LOOK_SECONDS, SECONDS);
@@ -179,7 +178,10 @@ final class Containers implements RunKind {
                 load,
                 address -> sandbox.mountVolume(live, image.user(), () -> {
                     // Or a quick app could ask for its state before the state API listens in its namespace.
-                    live.whenReached(sandbox::run);
+                    live.whenReached(() -> {
+                        sandbox.run();
+                        live.rankOnce(sandbox::runtimeIsDone);
+                    });
                     live.started(address, () -> {
                         sandbox.holdInit();
                         live.terminate(image.stopSignal());

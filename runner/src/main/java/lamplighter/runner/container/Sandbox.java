@@ -20,7 +20,6 @@ import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.LiveRun;
-import lamplighter.runner.tools.Discard;
 import lamplighter.runner.tools.IdRange;
 import lamplighter.runner.tools.UserNamespace;
 
@@ -81,6 +80,7 @@ final class Sandbox {
             // The runtime's threads count against the app's limits.
             builder.environment().put("GOMAXPROCS", "1");
             SocketCallFilter.install();
+            enclosure.hurry();
             process = enclosure.spawn(builder);
         }
         UserNamespace.enter(process, ids);
@@ -102,14 +102,14 @@ final class Sandbox {
         return network;
     }
 
-    /** From now on the two end together. */
-    void passTo(LiveRun live) {
+    /** From now on the two end together. Goes on once its link has the run's reach. */
+    void passTo(LiveRun live, Runnable then) {
         live.adopt(enclosure);
         live.endWith(process);
         live.carriedBy(this::carriers);
         live.whenGone(ids::close);
         released = live.released();
-        live.networkIs(link);
+        live.networkIs(link, then);
     }
 
     /** Blocks, since it mounts the image. */
@@ -141,6 +141,12 @@ final class Sandbox {
         } catch (IOException _) {
             // The process has ended, and the run does with it.
         }
+    }
+
+    /** Whether the outer init has forked. No process of the runtime's own has a child. */
+    boolean runtimeIsDone() {
+        return ProcessStat.childrenOf(runtime.pid()).stream()
+                .anyMatch(first -> !ProcessStat.childrenOf(first).isEmpty());
     }
 
     /** Comes before SIGTERM. A start script dies of that at once. The init would follow it, and take the app along. */

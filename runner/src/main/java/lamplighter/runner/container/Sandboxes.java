@@ -73,8 +73,7 @@ final class Sandboxes {
             Sandbox sandbox = spares.remove();
             if (sandbox.isAlive()) {
                 Wish wish = wishes.remove();
-                sandbox.passTo(wish.live());
-                wish.then().accept(sandbox);
+                sandbox.passTo(wish.live(), () -> wish.then().accept(sandbox));
             } else {
                 sandbox.discard();
             }

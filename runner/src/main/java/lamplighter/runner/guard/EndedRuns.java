@@ -11,6 +11,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.runner.run.Connections;
+import lamplighter.runner.run.DiskWork;
 import lamplighter.runner.run.Run;
 
 /**
@@ -32,6 +33,7 @@ final class EndedRuns {
         final List<Runnable> successors = new ArrayList<>();
         LocalTick graceEnds;
         Timer nextLook = Timer.NONE;
+        boolean isBeingCut;
 
         Sender(Run run, Connections connections, LocalTick graceEnds) {
             this.run = run;
@@ -78,16 +80,34 @@ final class EndedRuns {
     }
 
     private void look(Sender sender) {
+        if (sender.isBeingCut) {
+            return;
+        }
         sender.nextLook.cancel();
         boolean isAwaited = !sender.successors.isEmpty();
         if (!sender.connections.areSending()) {
             sender.connections.release();
+            isSilent(sender);
         } else if (isAwaited && !thread.now().isBefore(sender.graceEnds)) {
-            sender.connections.cut();
+            cut(sender);
         } else {
             sender.nextLook = thread.after(isAwaited ? AWAITED_LOOK_GAP : LOOK_GAP, () -> look(sender));
-            return;
         }
+    }
+
+    /** On another thread, so that a slow kernel delays only its successors. A guard that cannot cut must not go on. */
+    private void cut(Sender sender) {
+        sender.isBeingCut = true;
+        DiskWork.Work<Sender> work = () -> {
+            sender.connections.cut();
+            return sender;
+        };
+        DiskWork.run(work, thread, this::isSilent, why -> {
+            throw new IllegalStateException("the last run of app " + sender.run.app() + " could not be cut: " + why);
+        });
+    }
+
+    private void isSilent(Sender sender) {
         senders.remove(sender.run.id());
         agent.accept(new ToAgent.Silent(sender.run.id()));
         sender.successors.forEach(Runnable::run);

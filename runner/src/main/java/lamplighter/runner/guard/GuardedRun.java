@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.agent.slots.Urgency;
@@ -56,6 +57,8 @@ final class GuardedRun implements LiveRun {
     /** A held run's timeouts that are shorter than this may go unseen. */
     private static final Duration HELD_LOOK_GAP = Duration.ofMillis(200);
 
+    private static final Duration BEGIN_LOOK_GAP = Duration.ofMillis(20);
+
     private enum Phase {
         RUNNING,
         ASKED,
@@ -84,6 +87,8 @@ final class GuardedRun implements LiveRun {
     private Supplier<List<Integer>> carriers = List::of;
     private boolean endsWhenOutOfMemory;
     private boolean mayHaveDaemons;
+    private boolean isPromoted;
+    private boolean isChangingLink;
     private Runnable endReserve;
     private Runnable whenReached = () -> {};
     private Duration stopTimeout = Duration.ZERO;
@@ -134,14 +139,29 @@ final class GuardedRun implements LiveRun {
             throw new IllegalStateException("the run of app " + run.app() + " can take no enclosure");
         }
         enclosure = spare;
-        spare.rank(run.urgency(), run.orphansWeight());
     }
 
     @Override
-    public void networkIs(OwnNetwork own) {
+    public void rankOnce(BooleanSupplier hasBegun) {
+        if (isPromoted || isKilled()) {
+            return;
+        }
+        if (hasBegun.getAsBoolean()) {
+            requireNonNull(enclosure).rank(run.urgency(), run.orphansWeight());
+        } else {
+            thread.after(BEGIN_LOOK_GAP, () -> rankOnce(hasBegun));
+        }
+    }
+
+    @Override
+    public void networkIs(OwnNetwork own, Runnable then) {
         network = own;
-        setReach(reach);
-        watchWhileHeld();
+        changeLink(own, () -> {
+            watchWhileHeld();
+            if (!isEnding()) {
+                then.run();
+            }
+        });
     }
 
     @Override
@@ -151,7 +171,7 @@ final class GuardedRun implements LiveRun {
 
     private void watchWhileHeld() {
         endIfItGaveUp();
-        if (!released.isDone()) {
+        if (reach == Reach.HELD && !isKilled()) {
             thread.after(HELD_LOOK_GAP, this::watchWhileHeld);
         }
     }
@@ -159,7 +179,7 @@ final class GuardedRun implements LiveRun {
     /** It has met a failure that a start at the right time would not have met, and might go on without its database. */
     private void endIfItGaveUp() {
         try {
-            if (network != null && !released.isDone() && network.hasGivenUp()) {
+            if (network != null && reach == Reach.HELD && !isKilled() && network.hasGivenUp()) {
                 ended(Ending.interrupted("it gave up waiting for the network"));
             }
         } catch (IOException e) {
@@ -172,20 +192,42 @@ final class GuardedRun implements LiveRun {
         if (isKilled() && reach == Reach.HELD) {
             return; // What it has queued must never leave.
         }
-        boolean wasHeld = reach == Reach.HELD;
         reach = next;
-        try {
-            if (network != null) {
-                network.setReach(next);
+        if (network == null) {
+            hasReach(next);
+        } else if (!isChangingLink && phase != Phase.GONE) {
+            changeLink(network, () -> {});
+        }
+    }
+
+    /** On another thread, so that a slow kernel delays this run alone. The run is not gone meanwhile, so no successor can overtake the change. */
+    private void changeLink(OwnNetwork own, Runnable then) {
+        Reach next = reach;
+        isChangingLink = true;
+        DiskWork.Work<Reach> change = () -> {
+            own.setReach(next);
+            return next;
+        };
+        Consumer<Reach> done = given -> {
+            isChangingLink = false;
+            hasReach(given);
+            if (isKilled()) {
+                watch(FIRST_PAUSE);
+            } else if (given != reach) {
+                changeLink(own, then);
+            } else {
+                then.run();
             }
-            if (next != Reach.HELD) {
-                released.complete(true);
-            }
-            if (wasHeld && next != Reach.HELD) {
-                agent.accept(new ToAgent.Released(run.id()));
-            }
-        } catch (IOException e) {
-            ended(Ending.interrupted("its link could not be changed: " + e.getMessage()));
+        };
+        DiskWork.run(change, thread, done, why -> {
+            isChangingLink = false;
+            ended(Ending.interrupted("its link could not be changed: " + why));
+        });
+    }
+
+    private void hasReach(Reach given) {
+        if (given != Reach.HELD && released.complete(true) && run.reach() == Reach.HELD) {
+            agent.accept(new ToAgent.Released(run.id()));
         }
     }
 
@@ -335,6 +377,7 @@ final class GuardedRun implements LiveRun {
     /** Its start is over. */
     void promote() {
         endReserve();
+        isPromoted = true;
         if (enclosure != null && !isKilled()) {
             enclosure.promote();
             tieDaemons(); // Most are started with their app.
@@ -451,7 +494,7 @@ final class GuardedRun implements LiveRun {
         if (enclosure != null && phase == Phase.KILLED) {
             enclosure.kill(); // Each time, since a latecomer would sit there frozen.
         }
-        if (enclosure != null && !enclosure.isEmpty() && !hasOnlyCarriersLeft(enclosure)) {
+        if (isChangingLink || (enclosure != null && !enclosure.isEmpty() && !hasOnlyCarriersLeft(enclosure))) {
             nextLook = thread.after(pause, () -> watch(Spans.min(LONGEST_PAUSE, pause.multipliedBy(2))));
         } else if (phase == Phase.KILLED) {
             phase = Phase.GONE;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.runner.tools.EmptyNetwork;
 import lamplighter.runner.tools.IdRange;
 import lamplighter.runner.tools.Tool;
 
@@ -37,7 +38,7 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
             List.of("chown", "dac_override", "fowner", "fsetid", "mknod", "setfcap", "setuid", "setgid", "setpcap");
 
     private static final String JAIL = """
-            bwrap --die-with-parent --new-session --unshare-pid --unshare-net --unshare-ipc --unshare-uts
+            bwrap --die-with-parent --new-session --unshare-pid --unshare-ipc --unshare-uts
             --clearenv --setenv PATH /usr/local/bin:/usr/bin:/bin --chdir /
             --ro-bind /usr /usr --ro-bind-try /bin /bin --ro-bind-try /lib /lib --ro-bind-try /lib64 /lib64
             --cap-drop ALL
@@ -122,12 +123,14 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
     }
 
     private String jailed(String script, String digest, Path layer, Tool.Watch watch) throws IOException {
-        var command = new ArrayList<>(List.of(JAIL.strip().split("\\s+")));
+        var command = new ArrayList<>(EmptyNetwork.entrance());
+        command.addAll(List.of(JAIL.strip().split("\\s+")));
         RIGHTS.forEach(right -> command.addAll(List.of("--cap-add", "cap_" + right)));
         command.addAll(List.of("--ro-bind", archive.toString(), "/archive"));
         command.addAll(List.of("--bind", layer.toString(), "/layer", "--bind", work.toString(), "/work"));
-        command.addAll(List.of("--remount-ro", "/", "sh", "-c", script, digest));
-        String said = new String(tool.run(command, "", WORK_TIME, watch), UTF_8).strip();
+        command.addAll(List.of("--remount-ro", "/", "sh", "-c", Tool.STEP_DOWN + script, digest));
+        // bwrap's mounts, and their end, take a lock that every container's start needs.
+        String said = new String(tool.unranked().run(command, "", WORK_TIME, watch), UTF_8).strip();
         if (said.equals(WRONG_DIGEST)) {
             throw new WrongDigest(digest);
         }

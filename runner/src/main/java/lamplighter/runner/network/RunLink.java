@@ -120,7 +120,7 @@ public final class RunLink implements OwnNetwork {
     }
 
     /** The resets go first, since they need the link. A guard that cannot cut it must not go on. */
-    void cutIfSending() {
+    synchronized void cutIfSending() {
         UnsentData unsent = sending;
         if (unsent == null) {
             return;

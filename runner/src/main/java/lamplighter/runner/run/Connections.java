@@ -5,7 +5,7 @@ public interface Connections {
     /** Whether a peer has yet to acknowledge some of that. It is true if the kernel does not say. */
     boolean areSending();
 
-    /** Drops what is unsent, logs that, and resets those peers. No data of the run leaves afterwards. */
+    /** Drops what is unsent, logs that, and resets those peers. No data of the run leaves afterwards. It may wait for a lock of the whole machine. */
     void cut();
 
     /** In place of {@link #cut}, once they are not sending: frees what they held. */

@@ -9,7 +9,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 
-/** Keeps a disk that stalls from the thread that starts and stops every run. No piece of work waits for another. */
+/** Keeps a disk that stalls, or a lock of the kernel, from the thread that starts and stops every run. No piece of work waits for another. */
 public final class DiskWork {
     /** With so many waiting, more work fails at once. */
     private static final int MOST_AT_ONCE = 512;

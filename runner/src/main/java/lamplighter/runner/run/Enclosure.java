@@ -26,6 +26,9 @@ public interface Enclosure {
     /** Gives it the share of the CPU that such a start is due. It begins as {@link Urgency#WANTED}, below the apps that serve. */
     default void rank(Urgency urgency, double orphansWeight) {}
 
+    /** Ranks it above the apps, until it is ranked again. Only while it runs none of an app's code. */
+    default void hurry() {}
+
     /** Makes it the equal of the apps that serve, for the CPU and for memory. Until then it is the first to be killed for memory. */
     void promote();
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.runner.tools.Tool;
 import org.jspecify.annotations.Nullable;
 
 /** All the enclosures of one guard. They begin frozen. Any thread may call. */
@@ -11,12 +12,12 @@ public interface Enclosures {
     /** @param label begins its name: the app's id, or a word for one that is made before its app is known */
     Enclosure open(String label) throws IOException;
 
-    /** What to put before the command line of a tool that works for apps, so that it gets the share that its urgency is due. It is never frozen. */
-    default List<String> inBackground(Urgency urgency) {
-        return List.of();
+    /** Runs programs that work for apps, with the share that their urgency is due. They are never frozen. */
+    default Tool toolFor(Urgency urgency) {
+        return new Tool(List.of());
     }
 
-    /** The same for the keeper. It gets as much CPU as all the runs together, so neither side can starve the other. */
+    /** What to put before the keeper's command line. It gets as much CPU as all the runs together, so neither side can starve the other. */
     default List<String> forKeeper() {
         return List.of();
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lamplighter.runner.linux.StopSignal;
 
@@ -17,11 +18,14 @@ public interface LiveRun {
     /** Applies its app's limits if the machine can, and says in the log if not. */
     void limitIfPossible() throws IOException;
 
-    /** Takes one that was made ahead. Only while it has none, and is not ending. */
+    /** Takes one that was made ahead. Only while it has none, and is not ending. It keeps its rank until {@link #rankOnce}. */
     void adopt(Enclosure spare);
 
-    /** Before its app can execute. The network is given the run's {@link Reach}, or else the run ends. */
-    void networkIs(OwnNetwork network);
+    /** Gives it a start's share of the CPU as soon as its app has begun. */
+    void rankOnce(BooleanSupplier hasBegun);
+
+    /** Gives the network the run's {@link Reach}, and then goes on unless the run is ending. Its app must not execute before that. */
+    void networkIs(OwnNetwork network, Runnable then);
 
     /** Completes with true once it is not {@link Reach#HELD}, or with false if it ends first. Any thread may wait for it. */
     CompletableFuture<Boolean> released();

@@ -61,11 +61,36 @@ public final class Tool {
         }
     }
 
+    /** For a shell: it takes its share of the CPU, and gives up the descriptor by which it did. */
+    public static final String STEP_DOWN = "echo 0 >&9 && exec 9>&- || exit 126\n";
+
     private final List<String> prefix;
+    private final String entrance;
+    private final List<String> ranking;
 
     /** @param prefix comes before each command line, and executes it */
     public Tool(List<String> prefix) {
+        this(prefix, "/dev/null", List.of());
+    }
+
+    /** @param entrance the file of the cgroup that gives the programs their share of the CPU. They enter it after the prefix. */
+    public Tool(List<String> prefix, String entrance) {
+        this(prefix, entrance, opening(entrance, STEP_DOWN));
+    }
+
+    private Tool(List<String> prefix, String entrance, List<String> ranking) {
         this.prefix = prefix;
+        this.entrance = entrance;
+        this.ranking = ranking;
+    }
+
+    private static List<String> opening(String entrance, String then) {
+        return List.of("/bin/sh", "-c", "exec 9>\"$0\" || exit 126\n" + then + "exec \"$@\"", entrance);
+    }
+
+    /** For a program that takes the kernel's locks first. It begins at the guard's rank, and must {@link #STEP_DOWN} before it reads a stranger's bytes. */
+    public Tool unranked() {
+        return new Tool(prefix, entrance, opening(entrance, ""));
     }
 
     /** For a program whose output tells how it fared. It fails only if there is none. */
@@ -90,6 +115,7 @@ public final class Tool {
             throws IOException {
         var line = new ArrayList<>(List.of("setpriv", "--pdeathsig=KILL", "--"));
         line.addAll(prefix);
+        line.addAll(ranking);
         line.addAll(command);
         Process process = new ProcessBuilder(line).start();
         try {

@@ -19,8 +19,9 @@ public final class UserNamespace {
     private UserNamespace() {}
 
     /** @param namespaces flags of {@code unshare} */
-    public static ProcessBuilder builder(List<String> namespaces, List<String> command) {
-        var line = new ArrayList<>(List.of("unshare", "--user", "--keep-caps"));
+    public static ProcessBuilder builder(List<String> namespaces, List<String> command) throws IOException {
+        var line = new ArrayList<>(EmptyNetwork.entrance());
+        line.addAll(List.of("unshare", "--user", "--keep-caps"));
         line.addAll(namespaces);
         line.addAll(List.of("sh", "-c", AWAIT_IDS, "sh"));
         // The first process of a PID namespace ignores some of the kernel's kills, but never the one for its parent's

@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,7 @@ final class GuardFixture implements AutoCloseable {
     final Map<Integer, ToAgent.Started> started = new ConcurrentHashMap<>();
     final Map<Integer, Members> spawned = new ConcurrentHashMap<>();
     final Map<Integer, String> gone = new ConcurrentHashMap<>();
+    final Set<Integer> silent = ConcurrentHashMap.newKeySet();
     volatile LocalTick killAt;
 
     /** Runs just before each listing of the machine's sockets. */
@@ -89,6 +91,8 @@ final class GuardFixture implements AutoCloseable {
                 spawned.put(run, members);
             } else if (news instanceof ToAgent.Gone(int run, Ending ending)) {
                 gone.put(run, ending.why());
+            } else if (news instanceof ToAgent.Silent(int run)) {
+                silent.add(run);
             }
         });
     }

@@ -74,6 +74,7 @@ class LateDataTest {
         stop();
 
         fixture.tell(runs -> runs.cut(1, true));
+        eventually("the guard says that a successor may act", () -> fixture.silent.contains(1));
 
         assertThat(readToTheEnd()).isLessThan(WRITTEN);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.runner.tools.Tool;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,26 @@ class UnpackingTest {
         shop = new Workshop(dir);
         fetcher = shop.open();
         shop.build("base", "empty", BASE);
+    }
+
+    @Test
+    void aJailStepsDownOnceItIsMadeAndHasNoNetworkToMake(@TempDir Path dir) throws IOException {
+        Path entrance = dir.resolve("entrance");
+        Path archive = shop.dir.resolve("layer.tar");
+        var tool = new Tool(
+                List.of("sh", "-c", "echo \"$*\" >\"$0/command\"; exec \"$@\"", dir.toString()), entrance.toString());
+        var unpacker = new Unpacker(
+                tool, archive, Files.createDirectory(dir.resolve("made")), Files.createDirectory(dir.resolve("work")));
+
+        assertThat(unpacker.alone(
+                        Hashing.sha256().hashBytes(Files.readAllBytes(archive)).toString(), Tool.Watch.NONE))
+                .isPresent();
+
+        assertThat(entrance).hasContent("0");
+        assertThat(dir.resolve("command"))
+                .content()
+                .doesNotContain("--unshare-net")
+                .containsSubsequence("nsenter --net", "bwrap", Tool.STEP_DOWN, "openssl");
     }
 
     static Stream<Arguments> layers() {
