@@ -163,7 +163,9 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
         String message = errorField("Message").lines().findFirst().orElse("");
         String reason = (status + " " + code).strip()
                 + (message.isEmpty() ? "" : ": " + message.substring(0, Math.min(message.length(), MAX_MESSAGE)));
-        if (status == 429 || (status == 503 && (code.startsWith("SlowDown") || code.equals("ServerBusy")))) {
+        if (status == 429
+                || (status == 503 && (code.startsWith("SlowDown") || code.equals("ServerBusy")))
+                || (status == 500 && code.equals("OperationTimedOut"))) {
             return new Failure(Kind.THROTTLED, reason);
         }
         if ((status >= 500 && status != 501) || status == 408 || status == 409 || code.equals("RequestTimeout")) {

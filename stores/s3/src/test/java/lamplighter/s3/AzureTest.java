@@ -66,7 +66,8 @@ class AzureTest {
     @ParameterizedTest
     @CsvSource({
         "503, ServerBusy, THROTTLED",
-        "500, OperationTimedOut, UNAVAILABLE",
+        "500, OperationTimedOut, THROTTLED",
+        "500, InternalError, UNAVAILABLE",
         "409, ContainerBeingDeleted, UNAVAILABLE",
         "404, ContainerNotFound, REJECTED",
         "404, ResourceNotFound, REJECTED",

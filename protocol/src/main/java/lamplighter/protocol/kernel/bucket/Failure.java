@@ -12,7 +12,7 @@ public record Failure(Kind kind, String reason, boolean mayPass)
     }
 
     public enum Kind {
-        /** 503 {@code SlowDown} or 429: the bucket is there, and wants fewer requests. */
+        /** The bucket is there, and wants fewer requests. Such a write may land too: Azure's {@code OperationTimedOut} is one. */
         THROTTLED,
         /** No connection, no reply, a 5xx, or a 409 from overlapping writes. */
         UNAVAILABLE,

@@ -19,7 +19,9 @@ public enum RequestFault {
     /** Fails at once for the caller, and is carried out up to four minutes later. */
     LANDS_LATE(0),
     /** A balancer sends it a second time, so a put that lands is answered with 412. */
-    REPEATED(0);
+    REPEATED(0),
+    /** A throttle, though it was carried out, as Azure's {@code OperationTimedOut} may be. */
+    THROTTLED_AFTER(0);
 
     private final double referenceShare;
 

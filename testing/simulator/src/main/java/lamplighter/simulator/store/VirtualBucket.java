@@ -186,8 +186,8 @@ final class VirtualBucket implements Bucket {
                     };
                     decideWithin(latency);
                 }
-                case ERROR_AFTER -> {
-                    fail(latency, INTERNAL_ERROR);
+                case ERROR_AFTER, THROTTLED_AFTER -> {
+                    fail(latency, requestFault == RequestFault.ERROR_AFTER ? INTERNAL_ERROR : SLOW_DOWN);
                     decideWithin(latency);
                 }
                 case REPLY_LOST -> {
