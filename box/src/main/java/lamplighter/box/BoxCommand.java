@@ -65,6 +65,7 @@ public final class BoxCommand implements Callable<Integer> {
         var succession = new Succession(command, options.bucket);
         Predecessor predecessor = succession.predecessor();
         HeapKeeper.start(Duration.ofSeconds(5), 0);
+        CompletableFuture<Void> mayJoin = options.cloud.watch(predecessor != null, Signals::requestStop);
 
         var traffic = new TrafficThread(EventLoops.create("traffic", 1).next());
         var guard = new GuardLink(options.guardCommand(), runner.orElse(null), traffic);
@@ -88,8 +89,9 @@ public final class BoxCommand implements Callable<Integer> {
         if (predecessor != null) {
             upgrade.takeOver(predecessor, retired);
         }
-        CompletableFuture.anyOf(guard.ready(), guard.lost(), stop).join();
-        if (!guard.ready().isDone() && !guard.lost().isDone()) {
+        CompletableFuture<Void> ready = CompletableFuture.allOf(guard.ready(), mayJoin);
+        CompletableFuture.anyOf(ready, guard.lost(), stop).join();
+        if (!ready.isDone() && !guard.lost().isDone()) {
             return succession.exit(0); // It has joined no fleet, so it has nothing to hand over.
         }
         CompletableFuture<String> refused =

@@ -1,5 +1,6 @@
 package lamplighter.box;
 
+import lamplighter.box.cloud.CloudOptions;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.URI;
@@ -125,6 +126,9 @@ final class BoxOptions {
     private int maxRequests = AgentSettings.DEFAULT_MAX_REQUESTS;
 
     @Mixin
+    CloudOptions cloud;
+
+    @Mixin
     private AdminOptions admin;
 
     @Mixin
@@ -143,6 +147,7 @@ final class BoxOptions {
         try {
             settings();
             healthCommand();
+            cloud.check();
             apps.environment(name, pool);
             if (healthInterval.isZero()) {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
