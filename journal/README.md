@@ -11,6 +11,8 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [One takeover rule](takeover.md)
 - [Seals first on a strained bucket](seals-first.md)
 - [Restarting everything at once](restarting-everything.md)
+- [Coming back from a power cut](power-cut.md)
+- [A cloud's notice, and Azure's timeouts](reclaim-notices.md)
 - [Boxes that beat but cannot be reached](reachability.md)
 - [Boxes that are slow, or that no edge has reached](slow-and-untried-boxes.md)
 

@@ -13,7 +13,7 @@ Starts cost no CPU there. Seconds from the last return, one seed:
 **After a power cut, nobody has watched the old beats.** The store's clock may have stepped, so the first seal came 9.5 s after the first box returned. Dozens of boxes then stood in as wardens, and lost writes of the roster to each other for about 6 s.
 The claims take 5 s more.
 
-An agent could seal its predecessor at once if its disk showed that the machine has booted since. We did not build that: a cloned disk shows the same while the original serves.
+An agent could seal its predecessor at once if its disk showed that the machine has booted since. We did not build that: a cloned disk shows the same while the original serves. [0.7.0](power-cut.md) found a proof that holds for clones too.
 
 ## Probation
 

@@ -25,6 +25,7 @@ import lamplighter.protocol.agent.FailoverWarmUp;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.Memory;
 import lamplighter.protocol.agent.Surroundings;
+import lamplighter.protocol.agent.lease.Logbook;
 import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.kernel.Context;
@@ -84,7 +85,7 @@ public final class Agent implements AutoCloseable {
 
     /** A box with no data folder, which remembers nothing of the bucket over a restart. */
     public Agent(AgentSettings settings, TrafficThread traffic, AppGuard guard, AppKind kind) throws IOException {
-        this(settings, Identity.generate(), traffic, guard, kind, Memory.NONE, PageCache.NONE);
+        this(settings, Identity.generate(), traffic, guard, kind, Memory.NONE, Logbook.NONE, PageCache.NONE);
     }
 
     /** Opens the port for edges. Nothing is written to the bucket until {@link #start}. */
@@ -95,6 +96,7 @@ public final class Agent implements AutoCloseable {
             AppGuard guard,
             AppKind kind,
             Memory memory,
+            Logbook logbook,
             PageCache pages)
             throws IOException {
         this.settings = settings;
@@ -127,7 +129,7 @@ public final class Agent implements AutoCloseable {
         box = new Box(
                 node.context(),
                 profile,
-                new Surroundings(apps, memory, pages, new CatalogMover(side), new KeySigner(identity)));
+                new Surroundings(apps, memory, logbook, pages, new CatalogMover(side), new KeySigner(identity)));
         made.complete(box);
         var _ = acting.thenRunAsync(
                 () -> TargetCheck.startOnBox(node.context(), node.buckets(), settings.name(), box::roster),

@@ -1,6 +1,5 @@
 package lamplighter.box;
 
-import lamplighter.box.cloud.CloudOptions;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.URI;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import lamplighter.apps.AppGuard;
 import lamplighter.box.apps.TrafficThread;
+import lamplighter.box.cloud.CloudOptions;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.Durations;
@@ -247,7 +247,8 @@ final class BoxOptions {
                 data, bucket.location() + " at " + bucket.config().endpoint());
         Runtime.getRuntime().addShutdownHook(new Thread(remembered::flush));
         var pages = new PageFiles(data.resolve("pages"), PageFiles.USUAL_BYTES);
-        var agent = new Agent(settings(), identity, traffic, guard, kind, remembered, pages);
+        var agent = new Agent(
+                settings(), identity, traffic, guard, kind, remembered, new LogbookFile(data, Path.of("/")), pages);
         var _ = agent.acting.thenRun(pages::clear);
         agent.node.onMove(remembered::follow);
         agent.serveAdmin(server);

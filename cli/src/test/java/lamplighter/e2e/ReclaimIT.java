@@ -28,7 +28,10 @@ class ReclaimIT {
             }
         });
         cloud.start();
-        String[] flags = {"--cloud=google", "--cloud-metadata=http://127.0.0.1:" + cloud.getAddress().getPort()};
+        String[] flags = {
+            "--cloud=google",
+            "--cloud-metadata=http://127.0.0.1:" + cloud.getAddress().getPort()
+        };
         try (var cluster = Cluster.start(dir)) {
             Daemon spot = cluster.box("spot", flags);
             Daemon edge = cluster.edge("edge");

@@ -33,6 +33,7 @@ import lamplighter.protocol.agent.Box;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.Memory;
 import lamplighter.protocol.agent.Surroundings;
+import lamplighter.protocol.agent.lease.Logbook;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Apps;
 import lamplighter.protocol.agent.slots.DeployFailure;
@@ -278,7 +279,12 @@ public final class TestCluster {
                         new TreeMap<>(labels),
                         Resources.NONE),
                 new Surroundings(
-                        new NoApps(name), Memory.NONE, new CacheInMemory(), new OperatorMover(own), Signer.NONE));
+                        new NoApps(name),
+                        Memory.NONE,
+                        Logbook.NONE,
+                        new CacheInMemory(),
+                        new OperatorMover(own),
+                        Signer.NONE));
         machines.put(name, machine);
         boxes.put(name, box);
         return box;

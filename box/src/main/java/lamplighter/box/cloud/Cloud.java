@@ -3,13 +3,13 @@ package lamplighter.box.cloud;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
-import java.util.Locale;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import lamplighter.protocol.kernel.Json;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,9 @@ public enum Cloud {
                 return switch (type) {
                     case "Preempt" -> true;
                     case "Terminate", "Reboot", "Redeploy" ->
-                        notBefore == null || notBefore.isEmpty() || time(notBefore).isBefore(now.plus(SOON));
+                        notBefore == null
+                                || notBefore.isEmpty()
+                                || time(notBefore).isBefore(now.plus(SOON));
                     default -> false;
                 };
             }

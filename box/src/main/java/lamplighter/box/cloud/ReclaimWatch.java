@@ -63,7 +63,9 @@ public final class ReclaimWatch {
                 stop.run();
                 return false;
             } else if (notice.isPresent() && !waiting) {
-                LOG.log(INFO, "the cloud is about to take this machine (" + notice.get() + "), so the box does not join");
+                LOG.log(
+                        INFO,
+                        "the cloud is about to take this machine (" + notice.get() + "), so the box does not join");
             }
             waiting = notice.isPresent();
         } catch (IOException | DateTimeException | IllegalArgumentException e) {

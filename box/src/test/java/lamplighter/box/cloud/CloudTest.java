@@ -2,9 +2,9 @@ package lamplighter.box.cloud;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static lamplighter.box.Eventually.eventually;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -32,7 +32,10 @@ class CloudTest {
     private static final String PREEMPTED = "GET /computeMetadata/v1/instance/preempted";
 
     private final Map<String, String> answers = new ConcurrentHashMap<>(Map.of(
-            "PUT /latest/api/token", "token", "GET /metadata/instance/compute/name?api-version=2021-02-01&format=text", "set_3"));
+            "PUT /latest/api/token",
+            "token",
+            "GET /metadata/instance/compute/name?api-version=2021-02-01&format=text",
+            "set_3"));
     private final AtomicInteger requests = new AtomicInteger();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private HttpServer server;
@@ -142,7 +145,8 @@ class CloudTest {
                 case PREEMPTED -> Map.entry("Metadata-Flavor", "Google");
                 default -> Map.entry("Metadata", "true");
             };
-            boolean allowed = demanded.getValue().equals(exchange.getRequestHeaders().getFirst(demanded.getKey()));
+            boolean allowed =
+                    demanded.getValue().equals(exchange.getRequestHeaders().getFirst(demanded.getKey()));
             String body = answers.get(request);
             requests.incrementAndGet();
             exchange.sendResponseHeaders(!allowed ? 401 : body == null ? 404 : 200, 0);

@@ -360,7 +360,7 @@ public final class Box {
 
     private void claimName(Context claim) {
         if (cutTested.isDone()) {
-            new NameClaim(claim, profile.box(), past, cutOff, follower::roster, this::incarnate).look();
+            new NameClaim(claim, profile.box(), past, cutOff, follower, surroundings.logbook(), this::incarnate).look();
         } else {
             Futures.then(claim.scheduler(), cutTested, _ -> claimName(claim));
         }

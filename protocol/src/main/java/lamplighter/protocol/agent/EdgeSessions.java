@@ -21,6 +21,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.BoxState;
+import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
@@ -37,6 +38,8 @@ final class EdgeSessions {
         LocalTick leaseUntil();
 
         Roster roster();
+
+        Profile profile();
 
         LocalTick rosterReadAt();
 
@@ -240,6 +243,11 @@ final class EdgeSessions {
     }
 
     private final class ForRollCall implements RollCall.Host {
+        @Override
+        public Profile profile() {
+            return source.profile();
+        }
+
         @Override
         public void pingOne() {
             if (heardLast != null && sessions.contains(heardLast)) {

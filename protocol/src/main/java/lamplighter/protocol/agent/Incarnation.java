@@ -464,6 +464,7 @@ final class Incarnation {
 
         @Override
         public void landed(long sequence) {
+            surroundings.logbook().landed(id, sequence, context.now());
             vouching.beatLanded(sequence);
             probeWrites();
             if (holdings != null) {
@@ -534,6 +535,11 @@ final class Incarnation {
     }
 
     private final class ForEdgeSessions implements EdgeSessions.Source {
+        @Override
+        public Profile profile() {
+            return profile;
+        }
+
         @Override
         public LocalTick leaseUntil() {
             return lease.until();

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.RetriedReads;
+import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.link.ReachReports;
 import lamplighter.protocol.state.link.ToBox;
@@ -33,7 +34,7 @@ final class Newcomer {
         this.host = host;
         this.tried = tried;
         Roster roster = host.roster();
-        untried = !roster.members().isEmpty() && !roster.isUnplaced() && host.self() == null;
+        untried = !roster.members().isEmpty() && !roster.isUnplaced() && host.self() == null && !replacesATriedOne();
     }
 
     void start() {
@@ -73,6 +74,14 @@ final class Newcomer {
                 end();
             }
         }
+    }
+
+    /** Otherwise the first few to be reached after a power cut would be the only fit boxes, and be given every orphan. */
+    private boolean replacesATriedOne() {
+        Member last = host.roster().named(host.profile().box());
+        return last != null
+                && last.state() == BoxState.SERVING
+                && last.profile().address().equals(host.profile().address());
     }
 
     private void end() {

@@ -10,6 +10,7 @@ import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.link.ReachReports;
@@ -38,6 +39,8 @@ final class RollCall {
         void pingAll();
 
         Roster roster();
+
+        Profile profile();
 
         /** Null until admitted. */
         @Nullable

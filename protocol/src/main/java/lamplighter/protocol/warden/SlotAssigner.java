@@ -1,7 +1,9 @@
 package lamplighter.protocol.warden;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -110,7 +112,8 @@ final class SlotAssigner {
                 next,
                 fitness,
                 loads,
-                member -> leading && (loads.of(member).news() == LoadNews.IDLE || reader.isFresh(member)));
+                member -> leading && (loads.of(member).news() == LoadNews.IDLE || reader.isFresh(member)),
+                successors(roster, members));
         rebalancer.note(members);
         return heirs.length == 0 && members.size() == 0 && leading && !movesWait
                 ? rebalancer.step(next, fitness)
@@ -141,6 +144,7 @@ final class SlotAssigner {
         Predicate<Member> slow = member -> member.state() == BoxState.PROBATION && !health.isLagging();
         // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
         Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL || member.isStuck());
+        // After a power cut, the first few boxes to be back would stand by for the whole fleet.
         return Standbys.changes(
                 next,
                 Fitness.of(
@@ -148,9 +152,20 @@ final class SlotAssigner {
                         member -> table.isOverdue(member)
                                 || alarms.current().raised().contains(member.number())),
                 loads,
-                doubted.or(table::isSuspect),
+                doubted.or(table::isSuspect).and(Predicate.not(table::fellSilentBeforeWeStarted)),
                 doubted.or(table::isOverdue),
                 alarms.current());
+    }
+
+    private static Map<Integer, Integer> successors(Roster before, Change members) {
+        var successors = new HashMap<Integer, Integer>();
+        for (Member joiner : Objects.requireNonNull(members.joined())) {
+            Member last = before.named(joiner.box());
+            if (last != null) {
+                successors.put(last.number(), joiner.number());
+            }
+        }
+        return successors;
     }
 
     /** Otherwise the first box of a starting fleet would claim everything, and then hand nearly all of it over. */

@@ -3,11 +3,11 @@ package lamplighter.protocol.agent.lease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Beat;
@@ -16,12 +16,13 @@ import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.Sequences;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until a box's name is free: it has no beat, or a sealed one (rule 5). A silent holder is sealed by a warden, which
- * may be this same agent.
+ * may be this same agent, unless it is a {@link Predecessor} whose age the box knows.
  */
 public final class NameClaim {
     /**
@@ -46,7 +47,8 @@ public final class NameClaim {
     private final String box;
     private final List<String> ownPast;
     private final @Nullable String cutOff;
-    private final Supplier<Roster> roster;
+    private final RosterFollower follower;
+    private final Predecessor predecessor;
     private final Consumer<Vacancy> vacant;
     private @Nullable LocalTick waitingSince;
 
@@ -59,13 +61,15 @@ public final class NameClaim {
             String box,
             List<String> ownPast,
             @Nullable String cutOff,
-            Supplier<Roster> roster,
+            RosterFollower follower,
+            Logbook logbook,
             Consumer<Vacancy> vacant) {
         this.context = context;
         this.box = box;
         this.ownPast = ownPast;
         this.cutOff = cutOff;
-        this.roster = roster;
+        this.follower = follower;
+        predecessor = new Predecessor(context, follower, logbook);
         this.vacant = vacant;
     }
 
@@ -78,29 +82,33 @@ public final class NameClaim {
     }
 
     public void look() {
-        RetriedReads.object(context, Beat.key(box), found -> {
-            Beat beat = found == null ? null : Beat.decode(box, found.body()).orElse(null);
-            if (found == null || beat == null) {
-                // If that was a member's beat, the roster keeps the member until its longest lease is over.
-                vacate(found == null ? null : found.tag(), List.of(), null, 0, 0, null, null);
-            } else {
-                judge(beat, found.tag());
-            }
-        });
+        RetriedReads.object(context, Beat.key(box), this::found);
     }
 
-    private void judge(Beat beat, ETag tag) {
+    private void found(GetResult.@Nullable Found found) {
+        Beat beat = found == null ? null : Beat.decode(box, found.body()).orElse(null);
+        if (found == null || beat == null) {
+            // If that was a member's beat, the roster keeps the member until its longest lease is over.
+            vacate(found == null ? null : found.tag(), List.of(), null, 0, 0, null, null);
+        } else {
+            judge(beat, found);
+        }
+    }
+
+    private void judge(Beat beat, GetResult.Found stored) {
         boolean deleteIsLost = waitingSince != null && context.elapsed(waitingSince, Timings.LONGEST_LEASE);
         boolean free = beat.state() == BoxState.SEALED || (beat.state() == BoxState.COLLECTED && deleteIsLost);
         // Only the seal says that its box may still be serving, so it must stay until the roster says so too.
         boolean stopped = beat.witnesses() == null || ownPast.contains(beat.incarnation());
+        LocalTick leaseEnds = predecessor.leaseEnds(beat, stored);
+        boolean leaseRuns = leaseEnds != null && context.now().isBefore(leaseEnds);
         if (free && (stopped || hasLeftTheRoster(beat))) {
             var follows = new ArrayList<>(stopped ? List.of(beat.incarnation()) : List.of());
             if (beat.admitted() == 0) { // Otherwise its own predecessors have left the roster already.
                 follows.addAll(beat.follows());
             }
             vacate(
-                    tag,
+                    stored.tag(),
                     follows,
                     beat.cause(),
                     strikesAfter(beat),
@@ -110,6 +118,8 @@ public final class NameClaim {
         } else if (!beat.isSealed() && ownPast.contains(beat.incarnation())) {
             OwnSeal.seal(
                     context, box, beat.incarnation(), "it had stopped, and its agent started anew", false, this::look);
+        } else if (leaseEnds != null && !leaseRuns && Predecessor.stampsAgree(beat, stored)) {
+            predecessor.seal(beat, stored.tag(), this::found);
         } else {
             if (waitingSince == null) {
                 waitingSince = context.now();
@@ -123,13 +133,14 @@ public final class NameClaim {
                                                 beat.incarnation(),
                                                 beat.profile().address()));
             }
-            context.after(Timings.BEAT_SLACK, this::look);
+            LocalTick next = context.now().plus(Timings.BEAT_SLACK);
+            context.at(leaseEnds != null && leaseRuns ? next.orEarlier(leaseEnds) : next, this::look);
         }
     }
 
     private boolean hasLeftTheRoster(Beat beat) {
-        Member member = roster.get().named(box);
-        return roster.get().epoch() >= beat.admitted()
+        Member member = follower.roster().named(box);
+        return follower.roster().epoch() >= beat.admitted()
                 && (member == null || !member.incarnation().equals(beat.incarnation()));
     }
 
@@ -150,13 +161,13 @@ public final class NameClaim {
                 Stream.of(
                                 sealed.stream().limit(FOLLOWS_KEPT),
                                 ownPast.stream().limit(1),
-                                awaited(ownPast, roster.get()))
+                                awaited(ownPast, follower.roster()))
                         .flatMap(ids -> ids)
                         .distinct()
                         .toList(),
                 cause,
                 strikes,
-                admitted == 0 ? roster.get().epoch() : admitted,
+                admitted == 0 ? follower.roster().epoch() : admitted,
                 sequences,
                 cutOff,
                 replaced));

@@ -41,6 +41,7 @@ public final class BeatTable {
 
     private final Context context;
     private final String ownBox;
+    private final LocalTick started;
     private final DateLead dateLead = new DateLead();
     private final Moves moves;
     private final RosterFollower follower;
@@ -62,6 +63,7 @@ public final class BeatTable {
         this.ownBox = ownBox;
         this.context = context;
         this.follower = follower;
+        started = context.now();
         moves = context.bucketHealth().moves();
     }
 
@@ -131,6 +133,12 @@ public final class BeatTable {
                 || (observed.isRead()
                         && isOverdue(observed)
                         && missed(observed).compareTo(periodOf(observed).plus(LATE)) >= 0);
+    }
+
+    /** Whether its last beat is older than this agent. They may have lost power together, and it may be on its way back. */
+    public boolean fellSilentBeforeWeStarted(Member member) {
+        ObservedBeat observed = of(member.box());
+        return observed.age != null && observed.seemsSince(context.now()).isBefore(started);
     }
 
     public void reportedSilent(String box, String edge) {

@@ -123,11 +123,13 @@ public final class Takeover {
     /** When the first of the members that the mark names should have left, if it names any. */
     public @Nullable LocalTick sealDue() {
         ProgressMark.Seen seen = follower.mark();
+        // After a power cut every seal looks overdue, and no agent can make one before it has watched for a lease.
+        LocalTick couldSealFrom = inTouchSince().orLater(started.plus(timings().lease()));
         return seen.mark().silent().stream()
                 .filter(silent -> follower.roster().member(silent.member()) != null)
                 .map(seen::dueOf)
                 .min(Comparator.naturalOrder())
-                .map(due -> due.orLater(inTouchSince().plus(timings().grace())))
+                .map(due -> due.orLater(couldSealFrom.plus(timings().grace())))
                 .orElse(null);
     }
 

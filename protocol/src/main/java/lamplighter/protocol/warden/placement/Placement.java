@@ -89,6 +89,12 @@ public final class Placement {
      * @return pairs of a slot and its new heir's number
      */
     public static int[] heirs(Roster roster, Fitness fitness, Loads loads, Predicate<Member> isFresh) {
+        return heirs(roster, fitness, loads, isFresh, Map.of());
+    }
+
+    /** @param successors for each member that has just left as its box joined anew, the number of the new one */
+    public static int[] heirs(
+            Roster roster, Fitness fitness, Loads loads, Predicate<Member> isFresh, Map<Integer, Integer> successors) {
         var takers = new Takers(fitness.lastResort(), fitness);
         IntStream.Builder promoted = IntStream.builder();
         IntStream.Builder unplaced = IntStream.builder();
@@ -101,9 +107,12 @@ public final class Placement {
                                     && mayWait(slot, heir, constraint, takers, loads, isFresh)))) {
                 continue;
             }
+            int successor = successors.getOrDefault(roster.heirNumber(slot), 0);
             // A standby that is still fit goes first, since it may hold the slot already.
             if (takers.include(roster.standbyNumber(slot), constraint)) {
                 promoted.add(slot).add(roster.standbyNumber(slot));
+            } else if (takers.include(successor, constraint)) {
+                promoted.add(slot).add(successor); // It had room for them, and has their images.
             } else {
                 unplaced.add(slot);
             }

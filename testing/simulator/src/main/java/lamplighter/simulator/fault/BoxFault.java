@@ -10,6 +10,8 @@ import lamplighter.simulator.kernel.MachineClock;
 public enum BoxFault implements Fault {
     POWER_OFF,
     POOL_LOSS,
+    /** Every box loses power. Most boot again, each at its own pace, and some with an empty disk. */
+    BLACKOUT,
     LONE_SURVIVOR,
     AGENT_CRASH,
     CRASH_IN_MID_TASK,
@@ -20,6 +22,8 @@ public enum BoxFault implements Fault {
     JOIN,
     /** A second machine under a live box's name. */
     TWIN,
+    /** The same with a copy of its disk, and perhaps its hardware id. The original is often cut off, and the store's clock often steps. */
+    CLONE,
     PAUSE,
     /** SIGSTOP for the agent, while its apps and guard run on. */
     PAUSE_AGENT,
@@ -63,6 +67,8 @@ public enum BoxFault implements Fault {
         switch (this) {
             case POWER_OFF -> powerOff(schedule, schedule.box());
             case POOL_LOSS -> schedule.pool().forEach(box -> powerOff(schedule, box));
+            case BLACKOUT -> blackout(schedule);
+            case CLONE -> clone(schedule, schedule.box());
             case LONE_SURVIVOR ->
                 random.someOf(schedule.liveBoxes(), schedule.fleet.boxes().size()).stream()
                         .skip(1)
@@ -175,6 +181,45 @@ public enum BoxFault implements Fault {
         if (schedule.random.nextBoolean()) {
             schedule.later(schedule.random.seconds(1, 120), box::start);
         }
+    }
+
+    private static void blackout(FaultSchedule schedule) {
+        var random = schedule.random;
+        Duration length = schedule.faultLength(0.1, 40);
+        for (BoxMachine box : schedule.liveBoxes()) {
+            box.powerOff();
+            if (random.chance(0.1)) {
+                box.wipe();
+            }
+            if (random.chance(0.9)) {
+                schedule.later(length, () -> box.boot(schedule.faultLength(0.5, 15)));
+            }
+        }
+    }
+
+    private static void clone(FaultSchedule schedule, BoxMachine original) {
+        var random = schedule.random;
+        BoxMachine copy;
+        if (random.chance(0.7)) {
+            copy = original.cloned();
+            // One that boots later is a snapshot that is restored.
+            schedule.later(
+                    random.chance(0.7) ? Duration.ZERO : random.seconds(0.1, 60),
+                    () -> copy.boot(schedule.faultLength(0.01, 10)));
+        } else {
+            copy = schedule.fleet.addTwin(original);
+            copy.copyDiskOf(original);
+        }
+        switch (random.nextInt(4)) {
+            case 0 -> original.uplink().cut(schedule.faultLength(2, 60));
+            case 1 -> original.uplink().delayRequests("put beats/", random.seconds(1, 15), schedule.faultLength(2, 30));
+            case 2 -> original.pause(schedule.faultLength(0.5, 30));
+            default -> {}
+        }
+        if (random.nextBoolean()) {
+            StoreFault.CLOCK_STEP.strike(schedule);
+        }
+        schedule.later(schedule.faultLength(5, 200), random.nextBoolean() ? copy::powerOff : original::kill);
     }
 
     private static void crash(FaultSchedule schedule, Machine box) {

@@ -53,6 +53,7 @@ public final class Agent {
                 new Surroundings(
                         hosted,
                         machine.memory,
+                        machine.logbook,
                         new PageMap(),
                         new OperatorMover(context),
                         new ModelSigner(profile.key())));

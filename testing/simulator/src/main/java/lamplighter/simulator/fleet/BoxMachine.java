@@ -20,6 +20,8 @@ public final class BoxMachine extends Machine {
     /** The images that it has fetched. */
     final Set<String> images = new HashSet<>();
 
+    final ModelLogbook logbook;
+
     private final Hardware hardware;
     private final String address;
     private final double weight;
@@ -34,6 +36,7 @@ public final class BoxMachine extends Machine {
         this.address = address;
         this.weight = weight;
         this.hardware = new Hardware(world.timeline(), size);
+        this.logbook = new ModelLogbook(this, address);
         this.agent = newAgent();
     }
 
@@ -62,7 +65,44 @@ public final class BoxMachine extends Machine {
     @Override
     public void powerOff() {
         super.powerOff();
+        logbook.powerOff();
         agent.apps().vanish();
+    }
+
+    @Override
+    public void start() {
+        if (!isPowered()) {
+            logbook.boot();
+        }
+        super.start();
+    }
+
+    /** Powers it on, and starts its agent once its kernel has run for so long. */
+    public void boot(Duration length) {
+        if (!isPowered()) {
+            logbook.boot();
+            powerOn();
+        }
+        world.timeline().after(length, () -> {
+            if (isPowered()) {
+                start();
+            }
+        });
+    }
+
+    /** Its {@code --data} becomes a copy of the other's. */
+    public void copyDiskOf(BoxMachine original) {
+        memory.kept = original.memory.kept;
+        logbook.copyDiskOf(original.logbook);
+    }
+
+    /** A whole copy of it as it is now, with its hardware id, and without power. */
+    public BoxMachine cloned() {
+        BoxMachine clone = fleet.addTwin(this);
+        clone.powerOff();
+        clone.copyDiskOf(this);
+        clone.logbook.copyHardwareIdOf(logbook);
+        return clone;
     }
 
     @Override
@@ -79,6 +119,7 @@ public final class BoxMachine extends Machine {
     /** Empties its {@code --data}. */
     public void wipe() {
         images.clear();
+        logbook.wipe();
         memory.kept = null;
         memory.keptElsewhere = null;
     }

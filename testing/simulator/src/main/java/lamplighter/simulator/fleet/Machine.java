@@ -73,13 +73,17 @@ public abstract class Machine {
 
     /** Powers the machine on, and starts its process unless that is alive. A paused machine does so once it wakes. */
     public void start() {
-        powered = true;
+        powerOn();
         if (isPaused()) {
             world.timeline().at(pausedUntil, this::start);
         } else if (!process().isAlive()) {
             world.trace(name, () -> "starts");
             launch();
         }
+    }
+
+    void powerOn() {
+        powered = true;
     }
 
     /** SIGKILL for the process alone. Its sockets are reset. */
