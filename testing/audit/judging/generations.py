@@ -18,9 +18,12 @@ def stored_generations_rise(history: History) -> Findings:
     for step in lineage.steps(history):
         new, old = history.bindings.get(step.write), history.bindings.get(step.parent) if step.parent else None
         if new:
-            rise = new.is_claim_over(old)
+            rise = int(new.is_claim_over(old))
             # Apps with an offset rise by the count of claims alone. Releases before 0.6.0 keep none.
             uncounted = old and not old.claims and step.parent and "claims" not in fields(step.parent)
+            # A dead owner's later heirs count the first one's claim too, which the store may have forgotten.
+            if rise and old and old.owner not in (None, new.owner) and new.claims == old.claims + 2:
+                rise = 2
             counted = old and (new.claims == old.claims + rise or uncounted or step.write.client in RECOVERERS)
             sound = step.write.generation == new.generation and (
                 not old or (counted and new.generation >= old.generation + rise)

@@ -125,6 +125,14 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void onlyAnOrphansClaimCountsTwiceAndItThenRaisesTheGenerationTwice() throws IOException {
+        assertThat(brokenBy(orphaned().claim(70, "b", 3))).isEmpty();
+        assertThat(brokenBy(orphaned().claim(70, "b", 4))).containsExactly("generations_only_rise");
+        assertThat(brokenBy(ofFailover().holding("{'claims': 3}"))).containsExactly("generations_only_rise");
+        assertThat(brokenBy(ofQuiet().release(10, "a", 1).claim(11, "b", 3))).containsExactly("generations_only_rise");
+    }
+
+    @Test
     void anOperatorChangesMoreThanOrdersAndTheCeiling() throws IOException {
         assertThat(brokenBy(ofQuiet().bind(5, "cli/x", "a", 1).holding("{'orders': [{}], 'ceiling': 9}")))
                 .isEmpty();
