@@ -45,7 +45,7 @@ public final class WrongPort {
     /** The box's own listener for the state API is in there too. */
     private static List<InetSocketAddress> listenersOf(Members run, String address) {
         try (var table = RunSockets.tableOf(address)) {
-            var own = new RunSockets(table, address.split("@")[0], run);
+            var own = new RunSockets(table, address.split("@", 2)[0], run);
             return table.allListeners().stream()
                     .filter(listener -> own.isOwn(listener.entry()))
                     .map(SocketTable.Connection::address)
