@@ -70,7 +70,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     }
 
     void expect() {
-        keeper().expect();
+        Optional.ofNullable(box.host.starter().keeper()).ifPresent(Keeper::expect);
     }
 
     /**

@@ -316,6 +316,9 @@ public final class HostedApps implements Apps {
     public void keepImages(List<AppImage> mostWantedFirst) {
         Optional.ofNullable(host.preparer())
                 .ifPresent(preparer -> traffic.execute(() -> preparer.reserve().keep(mostWantedFirst)));
+        if (mostWantedFirst.stream().anyMatch(image -> Boolean.TRUE.equals(image.hasVolume()))) {
+            traffic.execute(box.volumes::expect);
+        }
     }
 
     @Override

@@ -102,11 +102,22 @@ class OrphanStartsTest {
         orphan("shop", 1, 3);
         box.pass(0.1);
 
-        box.apps.keepImages(List.of(new AppImage(box.app("blog").app(), "absent", "0".repeat(64), 1)));
+        box.apps.keepImages(List.of(new AppImage(box.app("blog").app(), "absent", "0".repeat(64), 1, false)));
         box.pass(2.5);
         assertThat(box.fetched).isEmpty();
         box.pass(2);
         assertThat(box.fetched).containsExactly("image of blog");
+    }
+
+    @Test
+    void aStandingHeirHasItsKeeperStartedOnceItMayInheritAVolume() {
+        TestKeeper keeper = box.keepVolumes();
+        for (boolean hasVolume : List.of(false, true)) {
+            box.apps.keepImages(List.of(new AppImage(box.app("blog").app(), "blog", "0".repeat(64), 1, hasVolume)));
+            box.pass(1);
+
+            assertThat(keeper.isExpected).isEqualTo(hasVolume);
+        }
     }
 
     private TestApp orphan(String name, int perMinute, double startCpu) {

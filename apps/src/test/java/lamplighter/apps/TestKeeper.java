@@ -19,6 +19,7 @@ final class TestKeeper implements Keeper {
     final List<String> requests = new ArrayList<>();
     final Map<String, Long> marks = new HashMap<>();
     boolean isAway;
+    boolean isExpected;
     long bytes;
     long memoryBytes;
 
@@ -40,6 +41,11 @@ final class TestKeeper implements Keeper {
     public Volume inherit(int handle, Listener listener) {
         loaded.get(handle).listener = listener;
         return loaded.get(handle);
+    }
+
+    @Override
+    public void expect() {
+        isExpected = true;
     }
 
     long stillOpen() {

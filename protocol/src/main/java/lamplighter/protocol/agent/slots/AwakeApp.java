@@ -29,6 +29,12 @@ public record AwakeApp(AppRef app, Definition definition, Definition next, AppLo
 
     private Optional<AppImage> imageOf(Definition version) {
         return Optional.ofNullable(version.digest())
-                .flatMap(digest -> version.image().map(image -> new AppImage(app, image, digest, load.perMinute())));
+                .flatMap(digest -> version.image()
+                        .map(image -> new AppImage(
+                                app,
+                                image,
+                                digest,
+                                load.perMinute(),
+                                !version.folders().isEmpty())));
     }
 }

@@ -104,6 +104,7 @@ final class StandingHeirs {
                 costs,
                 everDealt,
                 (slot, heir) -> refusedAt.getOrDefault(slot, Map.of()).containsKey(heir.number()),
+                Set.copyOf(ready.values()),
                 ready.equals(dealt));
         everDealt.putAll(dealt);
         tellHeirs(roster);

@@ -2,13 +2,19 @@ package lamplighter.protocol.state.app;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The build that an awake app runs.
  *
  * @param perMinute the app's requests, by which its image takes its turn
  */
-public record AppImage(AppRef app, String image, String digest, int perMinute) {
+public record AppImage(
+        AppRef app,
+        String image,
+        String digest,
+        int perMinute,
+        @Nullable Boolean hasVolume) {
     /** All that a fetch needs. */
     public Definition asDefinition() {
         return new Definition(0, new TreeMap<>(Map.of("image", image)), digest);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -55,12 +56,14 @@ public final class Dealing {
      *
      * @param earlier the same, as last dealt. A slot that is left out of it is dealt afresh.
      * @param refused whether a member has lately refused a slot
+     * @param ready the numbers of the heirs that have images of this owner's
      * @param evenOut whether one slot may leave an heir that has too much, as after a join
      */
     public SortedMap<Integer, Integer> deal(
             SortedMap<Integer, Cost> awake,
             Map<Integer, Integer> earlier,
             BiPredicate<Integer, Member> refused,
+            Set<Integer> ready,
             boolean evenOut) {
         var deal = new Deal(awake, refused);
         earlier.forEach((slot, heir) -> {
@@ -71,7 +74,7 @@ public final class Dealing {
         awake.keySet().stream()
                 .filter(slot -> !deal.heirs.containsKey(slot))
                 .sorted(Comparator.comparingLong(deal::millisOf).reversed())
-                .forEach(slot -> deal.best(slot).ifPresent(heir -> deal.give(slot, heir.number())));
+                .forEach(slot -> deal.best(slot, ready).ifPresent(heir -> deal.give(slot, heir.number())));
         if (evenOut) {
             deal.evenOut();
         }
@@ -102,14 +105,20 @@ public final class Dealing {
             millisByHeir.merge(heir, millisOf(slot), Long::sum);
         }
 
-        Optional<Member> best(int slot) {
+        /**
+         * A box that has just come with an empty disk needs many seconds for the base layers. So where most takers are ready for other slots, a
+         * slot with no heir goes to one of those. The rest get theirs by {@link #evenOut}, while the last heir still has the images.
+         */
+        Optional<Member> best(int slot, Set<Integer> ready) {
             Constraint constraint = roster.classOf(slot).constraint();
             Takers takers = takersOf(constraint);
+            boolean mostAreReady = 2 * ready.size() > takers.of(constraint).size();
             return !takers.areEligible(constraint)
                     ? Optional.empty()
                     : takers.of(constraint).stream()
                             .min(Comparator.comparing((Member heir) -> refused.test(slot, heir))
                                     .thenComparing(heir -> !isPreferred(slot, heir))
+                                    .thenComparing(heir -> mostAreReady && !ready.contains(heir.number()))
                                     .thenComparingLong(heir -> waitAt(heir, 0))
                                     .thenComparingLong(heir -> ~Rendezvous.score(slot, Rendezvous.seed(heir))));
         }
@@ -119,7 +128,7 @@ public final class Dealing {
             heirs.keySet().stream()
                     .filter(slot -> waitOf(slot) > 0)
                     .max(Comparator.comparingLong(this::waitOf))
-                    .ifPresent(slot -> best(slot)
+                    .ifPresent(slot -> best(slot, Set.of())
                             .filter(heir -> !refused.test(slot, heir))
                             .filter(heir ->
                                     waitAt(heir, 0) == 0 || waitAt(heir, 0) + WORTH_A_FETCH_MILLIS < waitOf(slot))
