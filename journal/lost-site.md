@@ -93,6 +93,8 @@ about 1,700 more requests at the worst moment. A standby could state its intent 
 
 ## The rules
 
+The first two have since [given way to proofs](only-the-claim.md). Their code is in 51d5a806.
+
 **A standby reads the catalog behind its claims** (`SlotCatalog`), and not at all on a strained bucket, where the claims need every turn for the 60 s. What it learns holds until an app's next fence, as before.
 
 **A box that has read a catalog of up to eight pages keeps a hash of each app and slot** (`CatalogIndex`), 320 kB for 40,000 apps. Fences are versions of the catalog, so the index stands for an app until that is fenced above the index's version.

@@ -26,4 +26,4 @@ An app with neither state nor a definition that came to its box in the seconds b
 
 **Tests.** `WrongRouteTest`. `KnownGapsTest.anAppThatIsAddedAsAnOutageBeginsWakesInTheRide` shows that cost, and is expected to fail.
 
-**Since 0.7.0** heirs [no longer wait for this read](../lost-site.md).
+**Since 0.7.0** [a route proves its slot](../only-the-claim.md), and only one with no proof costs this read. The gap in a ride is closed, and its test is in `WrongRouteTest`.

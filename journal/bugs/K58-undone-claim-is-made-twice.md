@@ -11,6 +11,7 @@ Only one claim can land on a version, so one generation in the word of two boxes
 **Fix.** A beat now [states the sequences](../sequences-in-beats.md) of its box's bindings. Before a box takes a slot from a member, or in its stead, it reads that member's beat. If the binding is behind it, the box claims nothing and halts the fleet.
 
 **A claim that was undone before its box's next beat left no trace.** A claim is now [served only after that beat](../sequences-in-beats.md#claims-alone-wait).
+Since 0.7.0 a dead owner's first heir serves at once, and [the others wait for it](../only-the-claim.md#the-first-heir-does-not-wait-for-a-beat).
 
 **The catalog.** In [seed 7506219](../campaigns-0.6.0.md#before-the-release) the numbers of two forgotten versions were used again, so a fence let an old route through. A change is confirmed only once the head's spare copy has it,
 and writers were reading that copy anyway. They now compare the two, and refuse a head that is behind. A command waits for the slower of the two reads. In a stream of changes the copy last seen is used.
@@ -21,5 +22,5 @@ Every other box sees the same in both, however many objects A wrote. In the firs
 Three narrower cases need only the claim to be forgotten, and have no test: the second box read the beat just before it told, it cannot read that beat for 3 s, or the first box is not the one that it asks.
 The catalog also has what is left of [K60](K60-recover-drops-an-app-imported-again.md).
 
-**Tests.** In `RollbackTest`: `anHeirTakesNoReleasedVersionFromALiveOwnerThatCannotReadIt`, `noTwoBoxesHoldASlotWhoseClaimIsUndone`, `anEdgeThatHearsOneGenerationFromTwoBoxesHaltsTheFleet`
-and `noChangeIsMadeOnTopOfACatalogThatHasForgottenOne`. `norIfNoBeatHasToldOfTheClaim` shows the wait, and `norIfThoseBeatsAreForgottenToo` is expected to fail.
+**Tests.** In `RollbackTest`: `anHeirTakesNoReleasedVersionFromALiveOwnerThatCannotReadIt`, `noTwoBoxesHoldASlotWhoseClaimIsUndone`, `anEdgeThatHasHeardOfTheClaimHaltsTheFleet`
+and `noChangeIsMadeOnTopOfACatalogThatHasForgottenOne`. `norIfNoBeatHasToldOfTheClaim` shows the wait, and `norIfThoseBeatsAreForgottenToo` is expected to fail. Both need a lease on which a first heir waits too. `FirstHeirTest` has the rest.

@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.Settings;
@@ -63,7 +64,7 @@ class FirstHeirTest extends Incident {
 
     @Test
     void anHeirThatTakesItsPlaceWaitsForItsBeats() {
-        BoxMachine heir = claimWithNoBeat(USUAL, 3);
+        BoxMachine heir = claimWithNoBeat(USUAL, seconds(3));
         fleet.edges().forEach(Machine::powerOff);
         heir.uplink().delayRequests("get apps/", LOST, FOR_GOOD);
         heir.uplink().delayRequests("put apps/", LOST, FOR_GOOD);
@@ -99,10 +100,10 @@ class FirstHeirTest extends Incident {
     }
 
     private BoxMachine claimWithNoBeat(Settings settings) {
-        return claimWithNoBeat(settings, FOR_GOOD.toSeconds());
+        return claimWithNoBeat(settings, FOR_GOOD);
     }
 
-    private BoxMachine claimWithNoBeat(Settings settings, long secondsWithout) {
+    private BoxMachine claimWithNoBeat(Settings settings, Duration without) {
         open(5, 3, 1, settings);
         BoxMachine dead = owner();
         orphaned = fleet.store().table().peek(Binding.key(shop().slot()));
@@ -110,7 +111,7 @@ class FirstHeirTest extends Incident {
         runUntilShopLeaves(dead);
         BoxMachine heir = owner();
         servedGeneration = shop().generation();
-        heir.uplink().delayRequests("put beats/", FOR_GOOD, seconds(secondsWithout));
+        heir.uplink().delayRequests("put beats/", FOR_GOOD, without);
         runFor(0.5);
         return heir;
     }
