@@ -44,7 +44,8 @@ def _read_calls(folder: Path) -> dict[str, Callable[[], bool]]:
                 database.executescript(
                     f"pragma journal_mode={mode}; create table t as {numbers} select i, randomblob(999) from n"
                 )
-            (folder / name).read_bytes()  # Into the kernel's cache.
+            with closing(sqlite3.connect(folder / name)) as database:
+                database.execute("select sum(i) from t").fetchone()  # Into the kernel's cache.
     wal, rollback = (sqlite3.connect(folder / f"open-{mode}") for mode in ("wal", "delete"))
     return {
         "query WAL": lambda: query(wal),
