@@ -104,6 +104,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Volumes in the agent: folders, gates, failover and the budget](volumes-in-the-agent.md)
 - [Deleting a volume that may be wanted again](deleting-volumes.md)
 - [Telling heirs how far a volume had come](forgotten-saves.md)
+- [The speed of volumes: filling, uploads in the budget, cold wakes and memory](volume-speeds.md)
 - [An outside record of volumes](outside-record-of-volumes.md)
 
 ## The edge and HTTP
