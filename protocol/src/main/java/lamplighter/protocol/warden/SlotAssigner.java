@@ -123,7 +123,7 @@ final class SlotAssigner {
     /** Whether a member has fallen silent since the last call, or an alarm has turned out to be false. */
     boolean seesNewSuspects(Roster roster) {
         Set<Integer> before = suspects;
-        suspects = roster.members().stream()
+        suspects = table.dueMembers().stream()
                 .filter(table::isSuspect)
                 .map(Member::number)
                 .collect(Collectors.toSet());

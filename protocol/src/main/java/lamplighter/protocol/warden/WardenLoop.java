@@ -128,7 +128,9 @@ final class WardenLoop {
             return;
         }
         table.rosterRead();
-        rank = Math.min(rank, takeover.rankAmongTheLiving()); // Witnesses miss a warden between two listings.
+        if (rank > 0) {
+            rank = Math.min(rank, takeover.rankAmongTheLiving()); // Witnesses miss a warden between two listings.
+        }
         Timings timings = follower.roster().timings();
         Duration deferFor = deference.of(actingRank(), follower.roster());
         readsAhead.review(deferFor);
@@ -140,11 +142,11 @@ final class WardenLoop {
                 actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD) : takeover.markDue();
         // A box that reads a mark which names nobody does not look again for a whole period.
         boolean outdated = actingRank() == 0
-                && ProgressReport.isOutdated(
-                        follower.mark().mark(), table, follower.roster().members(), context.now());
+                && ProgressReport.isOutdated(follower.mark().mark(), table, context.now());
         // A warden that can no longer list knows of no progress.
         boolean renewMark = (context.elapsed(markDue, timings.takeoverDelay(rank)) || outdated || mustProbeWrites())
                 && !context.elapsed(listedAt, Timings.MARK_LATE);
         writer.review(actingRank(), renewMark);
+        table.reviewed();
     }
 }

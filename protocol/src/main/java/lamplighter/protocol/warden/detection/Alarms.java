@@ -62,7 +62,7 @@ public final class Alarms {
         var withBothSigns = new ArrayList<Member>();
         var withOneSign = new ArrayList<Member>();
         boolean anyWasFalse = false;
-        for (Member member : roster.members()) {
+        for (Member member : table.dueMembers()) {
             ObservedBeat observed = table.of(member.box());
             boolean wasRaised = alarm.raised().contains(member.number());
             if (observed.isUnanswering()) {

@@ -129,6 +129,7 @@ public final class BeatScanner {
     private void record(ObservedBeat observed, GetResult.@Nullable Found found, long epoch) {
         LocalTick now = context.now();
         observed.asOf = now;
+        observed.changed();
         if (found == null) {
             observed.sawNothing(now);
             observed.read = new ObservedBeat.Read(null, null, epoch, now, now);

@@ -3,10 +3,13 @@ package lamplighter.protocol.warden.detection;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every beat that an agent has observed, and how late each is. It lasts for the agent's life, on duty and off, so that no
  * version is ever watched for a lease twice.
+ *
+ * <p>A review costs what has changed, and not the fleet's size (rule 27). After one, an ordinary beat rests until its successor is due.
+ * Rest can only put a verdict off, since each is made from the whole evidence.
  */
 public final class BeatTable {
     /** A warden starts its {@link WorkingTime} once a beat is this late. */
@@ -52,6 +58,7 @@ public final class BeatTable {
     private long indexedEpoch;
     private LocalTick markSeenAt = LocalTick.LONG_AGO;
     private Duration usualLease = Timings.LONGEST_LEASE;
+    private long restEpoch;
     private int listed;
     private int onTime;
 
@@ -111,6 +118,7 @@ public final class BeatTable {
         members.clear();
         indexedEpoch = 0;
         beats.values().forEach(observed -> {
+            observed.changed();
             observed.read = null;
             observed.renewedAt = LocalTick.LONG_AGO;
         });
@@ -150,6 +158,7 @@ public final class BeatTable {
     public void reportedUnanswering(String box) {
         if (member(box) != null) {
             of(box).unansweringAt = context.now();
+            of(box).changed();
         }
     }
 
@@ -162,6 +171,7 @@ public final class BeatTable {
     /** Has it read, though no listing shows it. */
     public void lookForOwnBeat() {
         of(ownBox).unlisted = true;
+        of(ownBox).changed();
     }
 
     /** Whether a box is waiting to be admitted. */
@@ -182,6 +192,46 @@ public final class BeatTable {
                 named == null ? Duration.ZERO : named.ride(),
                 member == null ? roster.settings().ride() : roster.longestRideOf(member));
         return ride.isZero() ? null : WitnessTerm.unknown(ride);
+    }
+
+    /** The beats that have changed since the last review, are late, or are out of the ordinary. A new epoch changes all. */
+    List<ObservedBeat> due() {
+        if (restEpoch != follower.roster().epoch()) {
+            restEpoch = follower.roster().epoch();
+            all().forEach(ObservedBeat::changed);
+        }
+        LocalTick now = context.now();
+        var due = new ArrayList<ObservedBeat>();
+        for (ObservedBeat observed : all()) {
+            if (observed.restsUntil.isBefore(now)) {
+                due.add(observed);
+            }
+        }
+        return due;
+    }
+
+    /** The members whose beats are {@linkplain #due due}. No other is late, suspect or unanswering. */
+    public List<Member> dueMembers() {
+        return due().stream()
+                .map(observed -> member(observed.box))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** After each review. */
+    public void reviewed() {
+        LocalTick now = context.now();
+        for (ObservedBeat observed : due()) {
+            Member member = member(observed.box);
+            if (member != null && observed.isOrdinary(member, now)) {
+                observed.restsUntil = nextDue(observed);
+            }
+        }
+    }
+
+    /** Whether it was last seen before its successor was due, so that nothing need be worked out to know that it is on time. */
+    private static boolean wasSeenAtRest(ObservedBeat observed) {
+        return observed.seenAt.isBefore(observed.restsUntil);
     }
 
     Collection<ObservedBeat> all() {
@@ -222,7 +272,7 @@ public final class BeatTable {
     boolean isOnTime(ObservedBeat observed) {
         return observed.age != null
                 && !Beat.signalsSeal(observed.signal)
-                && observed.seenAt.isBefore(nextDue(observed).plus(Timings.BEAT_SLACK));
+                && (wasSeenAtRest(observed) || observed.seenAt.isBefore(nextDue(observed).plus(Timings.BEAT_SLACK)));
     }
 
     boolean isBeating(ObservedBeat observed) {
@@ -244,7 +294,10 @@ public final class BeatTable {
 
     /** When a live box would have replaced the version last seen. */
     LocalTick nextDue(ObservedBeat observed) {
-        return observed.seemsSince(context.now()).plus(periodOf(observed));
+        if (observed.nextDue == null) {
+            observed.nextDue = observed.seemsSince(context.now()).plus(periodOf(observed));
+        }
+        return observed.nextDue;
     }
 
     /**
@@ -252,7 +305,7 @@ public final class BeatTable {
      * unwell, and beats no more until it can, so for it those reads must have worked too.
      */
     Duration missed(ObservedBeat observed) {
-        if (observed.age == null) {
+        if (observed.age == null || wasSeenAtRest(observed)) {
             return Duration.ZERO;
         }
         BucketHealth health = context.bucketHealth();
@@ -350,6 +403,7 @@ public final class BeatTable {
                 return false;
             }
             observed.unlisted |= observed.age != null;
+            observed.changed();
             return member(observed.box) == null && !(observed.unlisted && observed.box.equals(ownBox));
         });
         listed = (int) all().stream()
@@ -357,7 +411,7 @@ public final class BeatTable {
                 .count();
         onTime = (int) all().stream().filter(this::isOnTime).count();
         Duration enough = follower.roster().timings().grace().plus(Timings.LONGEST_TAKEOVER_DELAY);
-        wantsWrites = all().stream()
+        wantsWrites = due().stream()
                 .anyMatch(observed -> observed.age != null
                         && !Beat.signalsSeal(observed.signal)
                         && nextDue(observed).plus(LATE).isBefore(observed.seenAt)
@@ -365,9 +419,10 @@ public final class BeatTable {
     }
 
     private boolean isOverdue(ObservedBeat observed) {
-        return Beat.signalsSeal(observed.signal)
-                || observed.isMissedByWitnesses(context.now())
-                || SealRule.isOverdue(missed(observed), lull(observed), Duration.ZERO);
+        return !wasSeenAtRest(observed)
+                && (Beat.signalsSeal(observed.signal)
+                        || observed.isMissedByWitnesses(context.now())
+                        || SealRule.isOverdue(missed(observed), lull(observed), Duration.ZERO));
     }
 
     /** A box states more than the usual lease when it is throttled, and then also beats less often for it. */

@@ -44,7 +44,7 @@ public final class MembershipDiff {
         var left = new ArrayList<Departure>();
         var joined = new ArrayList<Member>();
         var states = new TreeMap<Integer, BoxState>();
-        for (ObservedBeat observed : table.all()) {
+        for (ObservedBeat observed : table.due()) {
             ObservedBeat.Read read = observed.read;
             Beat beat = observed.beat();
             if (read == null || beat == null) {

@@ -92,6 +92,13 @@ final class ObservedBeat {
     /** When an edge last said that the box has stopped answering. */
     LocalTick unansweringAt = LocalTick.LONG_AGO;
 
+    /** Until then there is nothing to decide about it, unless it {@linkplain #changed changes}. See {@link BeatTable#due}. */
+    LocalTick restsUntil = LocalTick.LONG_AGO;
+
+    /** {@link BeatTable#nextDue}, once that has been worked out since it was last seen. */
+    @Nullable
+    LocalTick nextDue;
+
     /** When the call that last showed a version began. A node that was paused handles its answer much later. */
     private LocalTick askedAt = LocalTick.LONG_AGO;
 
@@ -112,7 +119,32 @@ final class ObservedBeat {
         signalSince = now;
     }
 
+    void changed() {
+        restsUntil = LocalTick.LONG_AGO;
+        nextDue = null;
+    }
+
+    /** Whether it is a sound version of the member's beat, which nobody doubts and which has no news for the roster. */
+    boolean isOrdinary(Member member, LocalTick now) {
+        Beat beat = beat();
+        silentTo.values().removeIf(at -> at.plus(Timings.LONGEST_LEASE).isBefore(now));
+        return age != null
+                && signal == member.state().signal()
+                && !unlisted
+                && beatingAt == null
+                && sentAbout == null
+                && displacement == null
+                && silentTo.isEmpty()
+                && !isUnanswering()
+                && (read == null
+                        || (beat != null
+                                && beat.incarnation().equals(member.incarnation())
+                                && !beat.isSealed()
+                                && (beat.signal() != signal || beat.state() == member.state())));
+    }
+
     void reportedSilent(String edge, LocalTick now) {
+        changed();
         silentTo.values().removeIf(at -> at.plus(Timings.LONGEST_LEASE).isBefore(now));
         silentTo.put(edge, now);
     }
@@ -138,9 +170,14 @@ final class ObservedBeat {
     /** @param clocksDiffer see {@link BeatAge#after} */
     void saw(ETag tag, StoreTime stamped, StoreTime storeNow, int newSignal, Duration clocksDiffer, LocalTick now) {
         if (age != null && age.tag().equals(tag)) {
-            age = age.isOriginalOf(tag, stamped) ? age.at(storeNow).copied(stamped, now) : age.at(storeNow);
+            boolean copy = age.isOriginalOf(tag, stamped);
+            if (copy) {
+                changed();
+            }
+            age = copy ? age.at(storeNow).copied(stamped, now) : age.at(storeNow);
             age = age.written() == null ? age.withWritten(stamped) : age;
         } else {
+            changed();
             boolean copy = former != null && former.isOriginalOf(tag, stamped);
             former = age == null ? former : age;
             writtenAfter = askedAt;
@@ -159,6 +196,7 @@ final class ObservedBeat {
         }
         unlisted = false;
         seenAt = now;
+        nextDue = null;
         askedAt = asOf;
         signals(newSignal, now);
         takeUpDoubt();
@@ -166,6 +204,7 @@ final class ObservedBeat {
 
     /** From now on, stamps are by the clock of another store. */
     void shift(Duration lead) {
+        changed();
         UnaryOperator<@Nullable BeatAge> shift = watch -> watch == null ? null : watch.shifted(lead);
         age = shift.apply(age);
         former = shift.apply(former);
@@ -174,6 +213,7 @@ final class ObservedBeat {
     }
 
     void sawNothing(LocalTick now) {
+        changed();
         former = age == null ? former : age;
         age = null;
         unlisted = false;
@@ -181,6 +221,7 @@ final class ObservedBeat {
     }
 
     void takeUp(BeatAge watch, @Nullable StoreTime doubt) {
+        changed();
         handedOn = joined(watch, handedOn);
         handedOnBeatingAt = doubt;
         age = age == null ? null : joined(age, handedOn);
@@ -192,6 +233,7 @@ final class ObservedBeat {
     }
 
     void doubt(StoreTime mark) {
+        changed();
         beatingAt = mark;
         age = requireNonNull(age).doubted();
     }
@@ -319,6 +361,7 @@ final class ObservedBeat {
 
     private void signals(int newSignal, LocalTick now) {
         if (signal != newSignal) {
+            changed();
             signal = newSignal;
             signalSince = now;
         }

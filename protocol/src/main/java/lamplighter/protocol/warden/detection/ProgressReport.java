@@ -54,9 +54,9 @@ public final class ProgressReport {
     }
 
     /** Whether the mark says that all is well, and a member has fallen silent since. */
-    public static boolean isOutdated(ProgressMark mark, BeatTable table, List<Member> members, LocalTick now) {
+    public static boolean isOutdated(ProgressMark mark, BeatTable table, LocalTick now) {
         return mark.silent().isEmpty()
-                && members.stream()
+                && table.dueMembers().stream()
                         .map(member -> table.of(member.box()))
                         .anyMatch(observed -> observed.age != null
                                 && !observed.renewedAt.equals(LocalTick.LONG_AGO)

@@ -3,6 +3,7 @@ package lamplighter.protocol.warden.detection;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -39,15 +40,16 @@ public final class Sealer {
      */
     public @Nullable LocalTick review(Duration grace, Duration deference) {
         LocalTick now = context.now();
+        List<ObservedBeat> due = table.due();
         // News goes first: in a mass failure, reads of the overdue would otherwise keep seals out of the roster.
-        for (ObservedBeat observed : table.all()) {
+        for (ObservedBeat observed : due) {
             if ((observed.unlisted || observed.hasNews(table.member(observed.box), now))
                     && context.elapsed(observed.signalSince, deference)) {
                 scanner.read(observed);
             }
         }
         LocalTick next = null;
-        for (ObservedBeat observed : table.all()) {
+        for (ObservedBeat observed : due) {
             Member member = table.member(observed.box);
             observed.settleDoubt(now);
             BeatAge age = observed.age;
