@@ -83,9 +83,7 @@ public record Deadlines(Timings timings, int slots) {
         Duration watchBegan = sum(steps, Step.FIRST_TAKEOVER).plus(listing);
         steps.put(
                 Step.SEAL_DUE,
-                Spans.max(
-                        sound ? Timings.MARK_PERIOD.plus(listing) : Timings.MARK_LATE,
-                        lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
+                Spans.max(Timings.MARK_LATE, lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
         steps.put(Step.SECOND_TAKEOVER, timings.takeoverDelay(dead));
         steps.put(Step.GRACE, Spans.times(timings.grace(), 1 / (answered * answered)));
         Duration unwatched = watchBegan.plus(lease).minus(sum(steps, Step.GRACE));

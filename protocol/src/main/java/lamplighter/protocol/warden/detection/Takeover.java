@@ -8,6 +8,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.cluster.Hashes;
+import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.ProgressMark;
@@ -28,7 +29,7 @@ public final class Takeover {
     /** A throttle shows that a crowd is alive. Boxes from this rank on then leave the work to the others. */
     private static final int MOST_UNDER_A_THROTTLE = 32;
 
-    /** On a slow bucket they also wait this much longer while they remember a crowd, and only for the mark. */
+    /** They also wait this much longer while they remember a crowd, and only for the mark. */
     private static final Duration IN_A_CROWD = Duration.ofSeconds(10);
 
     /** Under a throttle, a box that is not in the roster assumes that this many others are not either. */
@@ -107,9 +108,9 @@ public final class Takeover {
         }
         if (seal != null
                 && rank >= Wardens.COUNT
-                && context.bucketHealth().isSlow()
+                && (context.bucketHealth().isSlow() || canAffordToWait())
                 && inTouchSince().isBefore(follower.mark().writtenAbout())) {
-            seal = seal.plus(IN_A_CROWD); // Whoever renews the mark is making them as fast as the bucket allows.
+            seal = seal.plus(IN_A_CROWD); // Whoever renews the mark is making them as fast as the bucket and its CPU allow.
         }
         return (seal == null ? markDue() : markDue().orEarlier(seal)).plus(delay);
     }
@@ -160,13 +161,12 @@ public final class Takeover {
     }
 
     /**
-     * After each listing. On a slow bucket the work is late because it is slow, and each box that lists makes it slower.
+     * After each listing. Work that a crowd has left undone is late for want of requests or CPU, and each box that lists takes more (rule 27).
      * So a box that sees a crowd before it leaves the work to them for a while.
      */
     public void noteCrowd() {
         long score = scoreOf(box);
-        if (context.bucketHealth().isSlow()
-                && table.all().stream()
+        if (table.all().stream()
                                 .filter(other -> other.score > score && table.isOnTime(other))
                                 .count()
                         >= MOST_UNDER_A_THROTTLE) {
@@ -178,11 +178,22 @@ public final class Takeover {
         return Hashes.mix(Hashes.of(box));
     }
 
+    /**
+     * Only a large fleet gains by it. The deadlines have no room for it after an outage, or while the mark may be renewed by stand-ins
+     * that die in turn. So the mark must have found a warden beating.
+     */
+    private boolean canAffordToWait() {
+        return follower.roster().members().size() > MOST_UNDER_A_THROTTLE
+                && context.elapsed(inTouchSince(), Deadlines.KNOWN_AFTER_OUTAGE)
+                && wardens().stream().anyMatch(follower.mark().mark()::clears);
+    }
+
     /** In a large fleet each box makes few calls, so most have met no throttle in the last few seconds. */
     private boolean isCrowded() {
         BucketHealth health = context.bucketHealth();
-        return health.isSlow()
-                && (health.throttling(context.now()) || !context.elapsed(crowdSeenAt, IN_A_CROWD.multipliedBy(2)));
+        return (health.isSlow() && health.throttling(context.now()))
+                || ((health.isSlow() || inTouchSince().isBefore(crowdSeenAt))
+                        && !context.elapsed(crowdSeenAt, IN_A_CROWD.multipliedBy(2)));
     }
 
     private List<Member> wardens() {

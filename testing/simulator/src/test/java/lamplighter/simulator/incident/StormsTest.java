@@ -42,7 +42,18 @@ class StormsTest extends Incident {
     @ParameterizedTest
     @CsvSource({"0, 0", "2.9, 0", "0, -600", "2.9, 600", "7, -8"})
     void wardensThatDieInTurnPutNoSealOff(double secondsToLive, double clockStep) {
-        open(30, 0, 30, lease(20));
+        killWritersInTurn(30, secondsToLive, clockStep);
+    }
+
+    /** There, boxes leave late seals to a warden that lives. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "2.9, 0", "0, -600", "2.9, 600"})
+    void norInALargerFleet(double secondsToLive, double clockStep) {
+        killWritersInTurn(48, secondsToLive, clockStep);
+    }
+
+    private void killWritersInTurn(int boxes, double secondsToLive, double clockStep) {
+        open(boxes, 0, boxes, lease(20));
         runFor(30);
         BoxMachine dead = bystanders().getFirst();
         IncarnationHistory life = lifeOf(dead);
