@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.calls.Backoff;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -59,7 +61,7 @@ final class RollCall {
     private static final double SLOW_GROWTH = 1.2;
     private static final Duration LONGEST_READ_GAP = Duration.ofSeconds(30);
     /** Of the budget, for a fleet that hears no edge to look for reports with. */
-    private static final double SHARE_WHILE_STRAINED = 0.007;
+    private static final double SHARE_OF_LOOKS = 0.007;
 
     private static final Duration CALM = Duration.ofSeconds(10);
     /** Edges call a new box only once it is in the roster, and a whole fleet may be starting. */
@@ -121,6 +123,9 @@ final class RollCall {
             everHeard = true;
             if (blamed) {
                 callAll();
+            } else if (reach.works()) {
+                next.cancel();
+                listen();
             }
         }
     }
@@ -178,11 +183,26 @@ final class RollCall {
         nextRead = context.now().plus(readGap);
         readGap = Spans.min(
                 LONGEST_READ_GAP, Spans.times(readGap, readGap.compareTo(DOUBLES_UP_TO) < 0 ? 2 : SLOW_GROWTH));
-        RetriedReads.object(context, EdgeDirectory.KEY, found -> {
+        RetriedReads.object(context, EdgeDirectory.KEY, yielding(), found -> {
             reading = false;
             reports = calling ? ReachReports.in(found, host.roster()) : ReachReports.NONE;
             judgeAfresh();
         });
+    }
+
+    /** A throttle may mean that the whole fleet has lost its edges. From then on it reads no more often than every box could. */
+    private Backoff yielding() {
+        Backoff usual = Backoff.usual(context);
+        return (failure, times) -> {
+            Duration wait = usual.next(failure, times);
+            if (failure == null || failure.kind() != Failure.Kind.THROTTLED) {
+                return wait;
+            }
+            Timings fleet = host.roster().timings();
+            Duration affordable = Spans.ofSeconds(fleet.boxes() / fleet.spareRate());
+            readGap = Spans.min(LONGEST_READ_GAP, Spans.max(readGap, affordable));
+            return Spans.max(wait, context.jitter(affordable));
+        };
     }
 
     /**
@@ -191,10 +211,7 @@ final class RollCall {
      */
     private void lookForReports() {
         Timings fleet = host.roster().timings();
-        Duration affordable = context.bucketHealth().strained(context.now())
-                ? Spans.ofSeconds(
-                        fleet.boxes() / (SHARE_WHILE_STRAINED * fleet.settings().budget()))
-                : Duration.ZERO;
+        Duration affordable = Spans.ofSeconds(fleet.boxes() / (SHARE_OF_LOOKS * fleet.settings().budget()));
         nextRead = context.now().plus(context.jitter(Spans.max(LONGEST_READ_GAP, affordable)));
         context.bucket().get(EdgeDirectory.KEY, null, result -> {
             if (result instanceof GetResult.Found found && calling) {
