@@ -11,6 +11,7 @@ import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.move.TargetCheck;
+import lamplighter.simulator.kernel.CpuCost;
 import lamplighter.simulator.kernel.VirtualProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public final class Agent {
         this.profile = profile;
         this.process = machine.spawn(machine.name());
         this.guard = machine.spawn(machine.name() + "/guard");
+        process.startAfter(CpuCost.AGENTS_START);
+        guard.startAfter(CpuCost.GUARDS_START);
         this.apps = new ModelApps(this, machine);
         Context context = machine.contextOf(process);
         this.box = newBox(context, apps.hosted);
@@ -56,7 +59,7 @@ public final class Agent {
                         machine.logbook,
                         new PageMap(),
                         new OperatorMover(context),
-                        new ModelSigner(profile.key())));
+                        new ModelSigner(profile.key(), process)));
     }
 
     void replaceBox(Box next) {

@@ -7,6 +7,8 @@ import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.simulator.kernel.CpuCost;
 import lamplighter.simulator.kernel.VirtualProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,7 @@ final class Connection {
     }
 
     private void handshake(boolean trusted) {
+        agent.process().spend(CpuCost.HANDSHAKE, 1);
         if (!trusted || boxEnd.closed) {
             boxEnd.close(edgeEnd);
             return;
@@ -134,6 +137,10 @@ final class Connection {
         private void receive(VirtualProcess sender, I message) {
             if (!closed && listener != null) {
                 agent.machine().world.trace(process.name(), () -> "hears " + sender.name() + ": " + message);
+                if (process.hasCores()) {
+                    process.spend(CpuCost.LINK_MESSAGE, 1);
+                    process.spend(CpuCost.KILOBYTE, Json.encode(message).length / 1000.0);
+                }
                 listener.received(agent.machine().fleet.arriving(message));
             }
         }

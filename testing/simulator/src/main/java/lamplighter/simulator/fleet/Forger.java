@@ -121,7 +121,7 @@ final class Forger {
     }
 
     private Signed sign(Receipt receipt) {
-        return Signed.by(random.oneOf(edge.roster().members()), new ModelSigner(edge.name()), receipt);
+        return Signed.by(random.oneOf(edge.roster().members()), new ModelSigner(edge.name(), edge.process()), receipt);
     }
 
     private Optional<RosterHead> storedHead() {

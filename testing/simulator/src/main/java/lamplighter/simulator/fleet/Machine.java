@@ -14,7 +14,9 @@ import lamplighter.protocol.state.cluster.ClusterBucket;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.move.MovingBucket;
+import lamplighter.simulator.kernel.Cores;
 import lamplighter.simulator.kernel.MachineClock;
+import org.jspecify.annotations.Nullable;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.Uplink;
@@ -31,6 +33,7 @@ public abstract class Machine {
     private final Map<Machine, Long> pathsCutUntil = new HashMap<>();
     private final Map<Machine, Long> refusingUntil = new HashMap<>();
     private final Map<Machine, Long> connectionsLostAt = new HashMap<>();
+    private @Nullable Cores cores;
     private String bucket;
     private boolean powered = true;
     private long pausedUntil;
@@ -84,6 +87,12 @@ public abstract class Machine {
 
     void powerOn() {
         powered = true;
+    }
+
+    /** From now on its processes pay for their work, on cores that other machines may share. */
+    public void runOn(Cores shared) {
+        cores = shared;
+        processes.forEach(process -> process.runOn(shared));
     }
 
     /** SIGKILL for the process alone. Its sockets are reset. */
@@ -183,6 +192,9 @@ public abstract class Machine {
     VirtualProcess spawn(String processName) {
         processes.removeIf(process -> !process.isAlive());
         var process = new VirtualProcess(world, processName, clock);
+        if (cores != null) {
+            process.runOn(cores);
+        }
         processes.add(process);
         return process;
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The middle of a task is any {@link #reach point} at which it touches the outside: reading the clock, calling the
  * bucket, sending on a link. So a pause can fall between a check and the write that relies on it. What falls due
  * during a pause waits; afterwards timers and input are interleaved at random, each in its own order.
+ *
+ * <p>Tasks take no time, unless the process {@linkplain #runOn has cores}. The next then waits until the last has been paid for.
  */
 public final class VirtualProcess implements Scheduler {
     /** The point that a task reaches by reading the clock. */
@@ -30,6 +32,11 @@ public final class VirtualProcess implements Scheduler {
     private final Queue<Runnable> overdueTimers = new ArrayDeque<>();
     private final Queue<Runnable> overdueInput = new ArrayDeque<>();
     private Runnable afterEachTask = () -> {};
+    private final Queue<Runnable> awaitingCore = new ArrayDeque<>();
+    private @Nullable Cores cores;
+    private long unpaid;
+    private boolean computing;
+    private boolean starting;
     private @Nullable Trap trap;
     private boolean alive = true;
     private boolean paused;
@@ -54,12 +61,34 @@ public final class VirtualProcess implements Scheduler {
     }
 
     public boolean isRunning() {
-        return alive && !paused;
+        return alive && !paused && !starting;
     }
 
     /** When it started, or last woke. */
     public long runningSince() {
         return runningSince;
+    }
+
+    /** Waiting for these is no pause, so it puts off no deadline. */
+    public void runOn(Cores shared) {
+        cores = shared;
+    }
+
+    public boolean hasCores() {
+        return cores != null;
+    }
+
+    public void spend(CpuCost cost, double times) {
+        if (cores != null) {
+            unpaid += (long) (cost.nanos * times);
+        }
+    }
+
+    /** Nothing runs until that has been paid for. */
+    public void startAfter(CpuCost cost) {
+        starting = cores != null;
+        spend(cost, 1);
+        pay();
     }
 
     public void afterEachTask(Runnable check) {
@@ -69,6 +98,7 @@ public final class VirtualProcess implements Scheduler {
     @Override
     public LocalTick now() {
         reach(CLOCK);
+        spend(CpuCost.CLOCK_READING, inTask ? 1 : 0);
         return clock.now();
     }
 
@@ -94,6 +124,7 @@ public final class VirtualProcess implements Scheduler {
         alive = false;
         overdueTimers.clear();
         overdueInput.clear();
+        awaitingCore.clear();
     }
 
     /** Stops the process. Called from a {@link #trap}, it stops the current task where it stands. */
@@ -148,7 +179,7 @@ public final class VirtualProcess implements Scheduler {
     }
 
     private void catchUp() {
-        while (isRunning() && !(overdueTimers.isEmpty() && overdueInput.isEmpty())) {
+        while (alive && !paused && !(overdueTimers.isEmpty() && overdueInput.isEmpty())) {
             Runnable task = random.oneOf(List.of(overdueTimers, overdueInput)).poll();
             if (task != null) {
                 run(task);
@@ -168,10 +199,41 @@ public final class VirtualProcess implements Scheduler {
     }
 
     private void run(Runnable task) {
+        if (computing) {
+            awaitingCore.add(task);
+        } else {
+            spend(CpuCost.WAKE, 1);
+            perform(task);
+        }
+    }
+
+    private void perform(Runnable task) {
         inTask = true;
         task.run();
         inTask = false;
         afterEachTask.run();
+        spend(CpuCost.TASK, 1);
+        pay();
+    }
+
+    private void pay() {
+        if (cores != null) {
+            computing = true;
+            cores.compute(unpaid, this::paid);
+            unpaid = 0;
+        }
+    }
+
+    private void paid() {
+        runningSince = starting ? world.now() : runningSince;
+        starting = false;
+        if (paused) {
+            world.timeline().at(pausedUntil + 1, this::paid);
+        } else if (awaitingCore.isEmpty()) {
+            computing = false;
+        } else {
+            perform(awaitingCore.remove());
+        }
     }
 
     private final class VirtualTimer implements Timer, Runnable {

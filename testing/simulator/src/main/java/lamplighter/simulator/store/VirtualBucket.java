@@ -14,6 +14,7 @@ import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.state.cluster.Cluster;
+import lamplighter.simulator.kernel.CpuCost;
 import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
@@ -47,6 +48,7 @@ final class VirtualBucket implements Bucket {
     private final String name;
     private final ObjectTable table;
     private final SeededRandom random;
+    private final Connections connections;
 
     VirtualBucket(World world, VirtualStore store, VirtualProcess process, Uplink uplink, String name) {
         this.name = name;
@@ -56,6 +58,7 @@ final class VirtualBucket implements Bucket {
         this.process = process;
         this.uplink = uplink;
         this.random = world.forkRandom();
+        this.connections = new Connections(world, process);
     }
 
     @Override
@@ -114,6 +117,7 @@ final class VirtualBucket implements Bucket {
             if (!process.reach(point)) {
                 return;
             }
+            connections.take();
             deadline = world.now() + TIMEOUT;
             long travel = uplink.oneWay();
             Uplink.Holdup holdup = uplink.holdupOf(point);
@@ -210,7 +214,11 @@ final class VirtualBucket implements Bucket {
                 }
                 R result = decision.get();
                 world.counters().add(Load.BYTES_READ, sizeOf(result));
-                answerAfter(latency - before, () -> reply.accept(result));
+                answerAfter(latency - before, () -> {
+                    connections.giveBack();
+                    process.spend(CpuCost.KILOBYTE, sizeOf(result) / 1000.0);
+                    reply.accept(result);
+                });
             });
         }
 
