@@ -2,6 +2,7 @@ package lamplighter.protocol.warden;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +56,10 @@ final class SealNotices {
         var all = new HashMap<Integer, Integer>();
         var news = new TreeMap<Integer, Integer>();
         var concerned = new TreeMap<Integer, Departure>();
+        var numbers = new BitSet();
+        sealed.keySet().forEach(numbers::set);
         for (int slot = 0; slot < roster.slots(); slot++) {
-            Departure gone = sealed.get(roster.heirNumber(slot));
+            Departure gone = numbers.get(roster.heirNumber(slot)) ? sealed.get(roster.heirNumber(slot)) : null;
             Member heir = gone == null ? null : heirOf.apply(slot);
             if (gone != null && heir != null) {
                 all.put(slot, heir.number());

@@ -85,6 +85,7 @@ final class HangingKeys {
         anothers = aim(
                 anothers,
                 roster.members().stream()
+                        .filter(owner -> owner.trouble() != null)
                         .flatMap(owner -> askedBy(owner, roster).stream())
                         .findFirst());
         if (anothers != null) {
