@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.HashMap;
 import java.util.Map;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -30,31 +31,45 @@ record Request(SdkHttpMethod method, String key, Map<String, String> query, Map<
         this(method, key, query, headers, new byte[0]);
     }
 
+    String path(Address address) {
+        String path = address.bucketPath() + (key.isEmpty() ? "" : "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key));
+        return path.isEmpty() ? "/" : path;
+    }
+
+    /** Object Lock refuses a put with no checksum, and MD5 is the one that every store knows. */
+    Map<String, String> allHeaders() {
+        if (method != SdkHttpMethod.PUT) {
+            return headers;
+        }
+        var all = new HashMap<>(headers);
+        all.putIfAbsent("Content-MD5", Md5Utils.md5AsBase64(body));
+        return all;
+    }
+
     /** What a signature is added to. */
     SdkHttpRequest.Builder head(Address address) {
-        String path = address.bucketPath() + (key.isEmpty() ? "" : "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key));
         SdkHttpRequest.Builder unsigned = SdkHttpRequest.builder()
                 .method(method)
                 .protocol(address.scheme())
                 .host(address.host())
                 .port(address.port())
-                .encodedPath(path.isEmpty() ? "/" : path);
+                .encodedPath(path(address));
         query.forEach(unsigned::putRawQueryParameter);
-        if (method == SdkHttpMethod.PUT) {
-            // Object Lock refuses a put with no checksum, and this is the one that every store knows.
-            unsigned.putHeader("Content-MD5", Md5Utils.md5AsBase64(body));
-        }
-        headers.forEach(unsigned::putHeader);
+        allHeaders().forEach(unsigned::putHeader);
         return unsigned;
     }
 
     FullHttpRequest toHttp(SdkHttpRequest signed) {
+        FullHttpRequest http = toHttp(signed.encodedPath()
+                + signed.encodedQueryParameters().map(text -> "?" + text).orElse(""));
+        signed.forEachHeader(http.headers()::add);
+        return http;
+    }
 
-        String target = signed.encodedPath()
-                + signed.encodedQueryParameters().map(text -> "?" + text).orElse("");
+    /** With no header but its length. */
+    FullHttpRequest toHttp(String target) {
         var http = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(method.name()), target, Unpooled.wrappedBuffer(body));
-        signed.forEachHeader(http.headers()::add);
         if (method == SdkHttpMethod.PUT) {
             http.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         }

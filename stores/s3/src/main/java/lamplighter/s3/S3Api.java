@@ -4,21 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static software.amazon.awssdk.http.SdkHttpMethod.GET;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
-import io.netty.handler.codec.http.FullHttpRequest;
-import java.time.Clock;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Write;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.ContentStreamProvider;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
 
 /** @param source makes a provider with nothing cached */
@@ -29,7 +22,7 @@ record S3Api(String region, Supplier<AwsCredentialsProvider> source, Dialect dia
         return new Credentials.Provider() {
             @Override
             public Credentials resolve() {
-                return new Keys(orMissing(provider::resolveCredentials), region);
+                return new SigV4(orMissing(provider::resolveCredentials), region);
             }
 
             @Override
@@ -90,28 +83,5 @@ record S3Api(String region, Supplier<AwsCredentialsProvider> source, Dialect dia
                 : "<CreateBucketConfiguration xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><LocationConstraint>"
                         + region + "</LocationConstraint></CreateBucketConfiguration>";
         return new Request(PUT, "", Map.of(), Map.of(), body.getBytes(UTF_8));
-    }
-
-    /** The signature covers the conditions and the body, so nothing on the way can drop or change them. */
-    record Keys(AwsCredentials keys, String region) implements Credentials {
-        private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
-
-        @Override
-        public FullHttpRequest sign(Request request, Address address, Clock clock) {
-            return request.toHttp(SIGNER.sign(signing -> signing.identity(keys)
-                            .request(request.head(address).build())
-                            .payload(ContentStreamProvider.fromByteArrayUnsafe(request.body()))
-                            .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                            .putProperty(AwsV4HttpSigner.REGION_NAME, region)
-                            .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                            .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                            .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, clock))
-                    .request());
-        }
-
-        @Override
-        public Optional<Instant> expiry() {
-            return keys.expirationTime();
-        }
     }
 }

@@ -28,7 +28,7 @@ class AddressTest {
             String bucket, URI endpoint, String region, String host, String target, int port) {
         var address =
                 endpoint == null ? Address.onAws(bucket, region, false, false) : Address.of(bucket, endpoint, false);
-        var request = new S3Api.Keys(Client.KEYS.resolveCredentials(), region)
+        var request = new SigV4(Client.KEYS.resolveCredentials(), region)
                 .sign(new Request(SdkHttpMethod.GET, "roster", Map.of(), Map.of()), address, Clock.systemUTC());
 
         assertThat(request.headers().get("Host")).isEqualTo(host);
