@@ -6,7 +6,7 @@
 
 **Cause.** What a node had seen ended with its process.
 
-**Fix.** Once a second, and as it stops, a box writes to `bucket-seen.json` in `--data`: where the roster stood, the newest version that it has seen of each binding,
+**Fix.** Once a second (less often beyond 1,000 slots), and as it stops, a box writes to `bucket-seen.json` in `--data`: where the roster stood, the newest version that it has seen of each binding,
 and any proof of damage. It judges the first roster and each binding by that, and halts the fleet as a running box would. The file can only stop a fleet, so one that is missing, corrupt or another cluster's is ignored.
 A thread of its own writes it, so a bad disk delays no beat.
 

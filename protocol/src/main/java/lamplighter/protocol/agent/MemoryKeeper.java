@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries what a box has seen of the bucket from one incarnation to the next, and through its {@link Memory} over restarts. */
 final class MemoryKeeper {
-    private static final Duration PERIOD = Duration.ofSeconds(1);
+    /** The whole is written each time, so a box with very many slots does that less often. */
+    private static final int BINDINGS_A_SECOND = 1000;
 
     private final Context context;
     private final RosterFollower follower;
@@ -38,7 +39,7 @@ final class MemoryKeeper {
 
     void start() {
         keep();
-        context.after(PERIOD, this::start);
+        context.after(Duration.ofSeconds(1 + bindings.size() / BINDINGS_A_SECOND), this::start);
     }
 
     /** After each read of the roster, and before any binding is judged under it. */
