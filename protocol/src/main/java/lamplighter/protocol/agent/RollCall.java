@@ -166,6 +166,9 @@ final class RollCall {
             reports = ReachReports.NONE;
             listen();
         } else {
+            if (reaching.isEmpty() && host.roster().timings().needsEdges()) {
+                context.bucketHealth().expectThrottling(context.now());
+            }
             if (!reading && !context.now().isBefore(nextRead)) {
                 read();
             }
