@@ -166,9 +166,6 @@ final class RollCall {
             reports = ReachReports.NONE;
             listen();
         } else {
-            if (reaching.isEmpty() && host.roster().timings().needsEdges()) {
-                context.bucketHealth().expectThrottling(context.now());
-            }
             if (!reading && !context.now().isBefore(nextRead)) {
                 read();
             }
@@ -214,7 +211,8 @@ final class RollCall {
      */
     private void lookForReports() {
         Timings fleet = host.roster().timings();
-        Duration affordable = Spans.ofSeconds(fleet.boxes() / (SHARE_OF_LOOKS * fleet.settings().budget()));
+        Duration affordable = Spans.ofSeconds(
+                fleet.boxes() / (SHARE_OF_LOOKS * fleet.settings().budget()));
         nextRead = context.now().plus(context.jitter(Spans.max(LONGEST_READ_GAP, affordable)));
         context.bucket().get(EdgeDirectory.KEY, null, result -> {
             if (result instanceof GetResult.Found found && calling) {

@@ -141,8 +141,8 @@ final class WardenLoop {
         LocalTick markDue =
                 actingRank() == 0 ? follower.mark().writtenAbout().plus(Timings.MARK_PERIOD) : takeover.markDue();
         // A box that reads a mark which names nobody does not look again for a whole period.
-        boolean outdated = actingRank() == 0
-                && ProgressReport.isOutdated(follower.mark().mark(), table, context.now());
+        boolean outdated =
+                actingRank() == 0 && ProgressReport.isOutdated(follower.mark().mark(), table, context.now());
         // A warden that can no longer list knows of no progress.
         boolean renewMark = (context.elapsed(markDue, timings.takeoverDelay(rank)) || outdated || mustProbeWrites())
                 && !context.elapsed(listedAt, Timings.MARK_LATE);

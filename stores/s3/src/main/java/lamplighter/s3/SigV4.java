@@ -26,7 +26,8 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  */
 final class SigV4 implements Credentials {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
-    private static final String HASH_OF_NOTHING = Hashing.sha256().hashBytes(new byte[0]).toString();
+    private static final String HASH_OF_NOTHING =
+            Hashing.sha256().hashBytes(new byte[0]).toString();
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
     private record DaysKey(LocalDate day, String date, String scope, HashFunction mac) {}
@@ -72,7 +73,9 @@ final class SigV4 implements Credentials {
         headers.forEach((name, value) -> {
             String lower = name.toLowerCase(Locale.ROOT);
             names.add(lower);
-            String trimmed = value.indexOf(' ') < 0 ? value : SPACES.matcher(value.strip()).replaceAll(" ");
+            String trimmed = value.indexOf(' ') < 0
+                    ? value
+                    : SPACES.matcher(value.strip()).replaceAll(" ");
             canonical.append(lower).append(':').append(trimmed).append('\n');
         });
         canonical.append('\n').append(names).append('\n').append(payload);

@@ -57,7 +57,9 @@ class SigV4Test {
     }
 
     private static List<String> parametersOf(String query) {
-        return query == null ? List.of() : Stream.of(query.split("&", -1)).sorted().toList();
+        return query == null
+                ? List.of()
+                : Stream.of(query.split("&", -1)).sorted().toList();
     }
 
     private Request anyRequest() {
@@ -75,12 +77,17 @@ class SigV4Test {
                         Map.of(),
                         Map.of("If-None-Match", "*", "x-amz-meta-generation", "7"),
                         Map.of("If-Match", "\"a  b\"", "Content-MD5", "AAAA"),
-                        Map.of("x-amz-server-side-encryption", "aws:kms", "x-amz-server-side-encryption-aws-kms-key-id", "a/b")),
+                        Map.of(
+                                "x-amz-server-side-encryption",
+                                "aws:kms",
+                                "x-amz-server-side-encryption-aws-kms-key-id",
+                                "a/b")),
                 body);
     }
 
     private String anyText() {
-        return Stream.generate(() -> oneOf("a", "Z", "/", "/", ".", "..", " ", "+", "*", "~", "%", "=", "&", "?", "é", "😀"))
+        return Stream.generate(
+                        () -> oneOf("a", "Z", "/", "/", ".", "..", " ", "+", "*", "~", "%", "=", "&", "?", "é", "😀"))
                 .limit(random.nextInt(8))
                 .collect(Collectors.joining());
     }

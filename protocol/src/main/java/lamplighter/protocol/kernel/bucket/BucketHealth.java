@@ -229,7 +229,7 @@ public final class BucketHealth {
         spellEnds = throttlingUntil.orLater(now).plus(SHORTEST_MEMORY);
     }
 
-    /** The fleet is about to fill the bucket, so beats slow down without waiting to be refused. */
+    /** The fleet is about to fill a slow bucket with moves, so beats slow down without waiting to be refused. */
     public void expectThrottling(LocalTick now) {
         throttlingUntil = throttlingUntil.orLater(now.plus(SHORTEST_MEMORY));
     }

@@ -81,9 +81,7 @@ public record Deadlines(Timings timings, int slots) {
         steps.put(Step.MARK_LATE, Timings.MARK_LATE);
         steps.put(Step.FIRST_TAKEOVER, timings.takeoverDelay(dead));
         Duration watchBegan = sum(steps, Step.FIRST_TAKEOVER).plus(listing);
-        steps.put(
-                Step.SEAL_DUE,
-                Spans.max(Timings.MARK_LATE, lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
+        steps.put(Step.SEAL_DUE, Spans.max(Timings.MARK_LATE, lease.minus(sum(steps, Step.FIRST_TAKEOVER))));
         steps.put(Step.SECOND_TAKEOVER, timings.takeoverDelay(dead));
         steps.put(Step.GRACE, Spans.times(timings.grace(), 1 / (answered * answered)));
         Duration unwatched = watchBegan.plus(lease).minus(sum(steps, Step.GRACE));

@@ -81,11 +81,6 @@ public record Timings(Settings settings, int boxes) {
         return Spans.max(USUAL_PERIOD, Duration.ofMillis(100 * tenths));
     }
 
-    /** Whether the beats take more than their share of the budget, which has room for that only while edges spare the boxes their reads. */
-    public boolean needsEdges() {
-        return affordablePeriod().compareTo(LONGEST_USUAL_PERIOD) > 0;
-    }
-
     private Duration slack() {
         return RIDDEN_OUT.plus(Spans.min(QUEUE_AFTER_OUTAGE, affordablePeriod().minus(USUAL_PERIOD)));
     }

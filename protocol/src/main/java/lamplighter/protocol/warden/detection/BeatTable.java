@@ -272,7 +272,8 @@ public final class BeatTable {
     boolean isOnTime(ObservedBeat observed) {
         return observed.age != null
                 && !Beat.signalsSeal(observed.signal)
-                && (wasSeenAtRest(observed) || observed.seenAt.isBefore(nextDue(observed).plus(Timings.BEAT_SLACK)));
+                && (wasSeenAtRest(observed)
+                        || observed.seenAt.isBefore(nextDue(observed).plus(Timings.BEAT_SLACK)));
     }
 
     boolean isBeating(ObservedBeat observed) {

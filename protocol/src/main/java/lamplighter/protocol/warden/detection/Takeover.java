@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.cluster.Deadlines;
+import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.ProgressMark;
@@ -110,7 +110,8 @@ public final class Takeover {
                 && rank >= Wardens.COUNT
                 && (context.bucketHealth().isSlow() || canAffordToWait())
                 && inTouchSince().isBefore(follower.mark().writtenAbout())) {
-            seal = seal.plus(IN_A_CROWD); // Whoever renews the mark is making them as fast as the bucket and its CPU allow.
+            seal = seal.plus(
+                    IN_A_CROWD); // Whoever renews the mark is making them as fast as the bucket and its CPU allow.
         }
         return (seal == null ? markDue() : markDue().orEarlier(seal)).plus(delay);
     }
@@ -167,9 +168,9 @@ public final class Takeover {
     public void noteCrowd() {
         long score = scoreOf(box);
         if (table.all().stream()
-                                .filter(other -> other.score > score && table.isOnTime(other))
-                                .count()
-                        >= MOST_UNDER_A_THROTTLE) {
+                        .filter(other -> other.score > score && table.isOnTime(other))
+                        .count()
+                >= MOST_UNDER_A_THROTTLE) {
             crowdSeenAt = context.now();
         }
     }

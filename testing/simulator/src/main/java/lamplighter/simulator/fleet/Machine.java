@@ -16,10 +16,10 @@ import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.move.MovingBucket;
 import lamplighter.simulator.kernel.Cores;
 import lamplighter.simulator.kernel.MachineClock;
-import org.jspecify.annotations.Nullable;
 import lamplighter.simulator.kernel.VirtualProcess;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.Uplink;
+import org.jspecify.annotations.Nullable;
 
 /** A computer: its clock, its paths to the bucket and to other machines, and the faults that strike all it runs. */
 public abstract class Machine {

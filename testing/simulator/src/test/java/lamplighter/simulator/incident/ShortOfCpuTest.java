@@ -47,7 +47,9 @@ class ShortOfCpuTest extends Incident {
 
         assertThat(runUntil(() -> slotsServed() == slots)).isLessThan(45);
         assertThat(count(Event.SEALED)).isZero();
-        assertThat(count(Event.WARDEN_ON_DUTY) - onDuty).as("none steps in twice").isLessThanOrEqualTo(120);
+        assertThat(count(Event.WARDEN_ON_DUTY) - onDuty)
+                .as("none steps in twice")
+                .isLessThanOrEqualTo(120);
     }
 
     /** Judging a beat takes a reading of the clock. */
@@ -55,7 +57,10 @@ class ShortOfCpuTest extends Incident {
     void aWardenJudgesOnlyTheBeatsThatHaveChanged() {
         openOn(150, 150);
         var readings = new AtomicInteger();
-        wardens().getFirst().process().trap(point -> point.equals(VirtualProcess.CLOCK) && readings.incrementAndGet() < 0, () -> {});
+        wardens()
+                .getFirst()
+                .process()
+                .trap(point -> point.equals(VirtualProcess.CLOCK) && readings.incrementAndGet() < 0, () -> {});
 
         runFor(10);
 
@@ -65,7 +70,8 @@ class ShortOfCpuTest extends Incident {
     private void openOn(int boxes, double cores) {
         slots = CatalogHead.DEFAULT_SLOTS * boxes / REFERENCE_BOXES;
         Settings settings = Settings.DEFAULT.withBudget(Settings.DEFAULT.budget() * boxes / REFERENCE_BOXES);
-        List<FleetSpec.Pool> pools = FleetSpec.of(boxes, 3, slots, slots, settings, Set.of()).pools();
+        List<FleetSpec.Pool> pools =
+                FleetSpec.of(boxes, 3, slots, slots, settings, Set.of()).pools();
         build(new FleetSpec(pools, 3, slots, slots, settings, Set.of(), settings.budget(), 1, false));
         fleet.open();
         runFor(60);
