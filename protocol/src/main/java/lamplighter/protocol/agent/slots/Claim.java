@@ -119,6 +119,15 @@ final class Claim {
         queue(1, job -> claimUnread(blanks, job));
     }
 
+    /** The first read was made long ago. */
+    void startFrom(BindingCopies.Copy copy) {
+        if (ownership.roster().hasLeft(copy.owner())) {
+            queue(1, job -> write(copy.binding(), copy.tag(), ownership.follower().storeNow(), copy.epoch(), job));
+        } else {
+            block(copy.owner(), copy.binding(), copy.tag(), copy.epoch());
+        }
+    }
+
     /** That member is to hand the slot over, and a read before then would most likely be wasted. */
     void startAfter(Member former, Duration expected) {
         Owner releaser = former.asOwner();

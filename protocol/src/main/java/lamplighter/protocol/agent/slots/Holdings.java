@@ -80,6 +80,9 @@ public final class Holdings {
     /** The owner reads the roster and writes the release, and some calls are slow. */
     private static final int RELEASE_IN_CALLS = 4;
 
+    /** About: its binding has just changed, or the keeper of its copy has slots enough. */
+    private static final int ONE_LACKS_A_COPY_IN = 4;
+
     /** How often an heir looks whether the owner of a lost binding has written it back. */
     private static final Duration LOST_RETRY = Duration.ofSeconds(10);
 
@@ -104,6 +107,7 @@ public final class Holdings {
     private final Preparation preparation;
     private final StandingHeirs standingHeirs;
     private final KeptImages keptImages;
+    private final BindingCopies copies;
     private final TakerBeats takerBeats;
     private final Trials trials;
     private final StartGate startGate;
@@ -168,8 +172,9 @@ public final class Holdings {
         pageChecks = new PageChecks(ownership);
         startReport = new StartReport(context, host);
         preparation = new Preparation(ownership);
-        standingHeirs = new StandingHeirs(ownership, host::sendToMember);
-        keptImages = new KeptImages(ownership, host::sendToMember);
+        standingHeirs = new StandingHeirs(ownership, held, host::sendToMember);
+        copies = new BindingCopies(ownership);
+        keptImages = new KeptImages(ownership, copies, host::sendToMember);
         takerBeats = new TakerBeats(context, budget);
         trials = new Trials(ownership);
         startGate = new StartGate(ownership);
@@ -268,7 +273,8 @@ public final class Holdings {
                 LoadNews.IDLE,
                 sequences(),
                 preparation.hasOrphansToWake() || apps.hasOrphansToStart(),
-                readiness());
+                readiness(),
+                standingHeirs.keepersOfCopies());
     }
 
     private @Nullable Readiness readiness() {
@@ -345,7 +351,7 @@ public final class Holdings {
         claimMoved(roster, moves);
         IntStream.of(standbys)
                 .filter(slot -> roster.standbyNumber(slot) == self.number())
-                .forEach(slot -> claimIfDue(slot, Claim::queue));
+                .forEach(this::claimOrphan);
         if (requests > 0) {
             int releases = (int) held.keySet().stream()
                     .filter(slot -> !ownership.shouldHold(slot))
@@ -372,13 +378,18 @@ public final class Holdings {
             if (blanks != null) {
                 claimIfDue(move.slot(), claim -> claim.startUnread(blanks));
             } else if (releaser == null) {
-                claimIfDue(move.slot(), Claim::queue);
+                claimOrphan(move.slot());
             } else {
                 Duration wait = Spans.times(budget.fleetNeeds(), (double) turn / releases.getOrDefault(move.from(), 1))
                         .plus(Spans.times(context.bucketHealth().latency(), RELEASE_IN_CALLS));
                 claimIfDue(move.slot(), claim -> claim.startAfter(releaser, wait));
             }
         }
+    }
+
+    private void claimOrphan(int slot) {
+        BindingCopies.Copy copy = copies.take(slot);
+        claimIfDue(slot, copy == null ? Claim::queue : claim -> claim.startFrom(copy));
     }
 
     private void claimIfOpen(int slot) {
@@ -389,7 +400,7 @@ public final class Holdings {
 
     /** What the moves and the standbys' reads cost the whole fleet. */
     private int requestsFor(Roster roster, List<Roster.Move> moves, int standbys) {
-        int requests = standbys;
+        int requests = StandingHeirs.keepBindings(roster) ? Math.ceilDiv(standbys, ONE_LACKS_A_COPY_IN) : standbys;
         for (Roster.Move move : moves) {
             boolean known = roster.blankOf(move) != null || reconciled.standbyNumber(move.slot()) == move.to();
             requests += known ? 1 : 2;
@@ -466,6 +477,7 @@ public final class Holdings {
             reviewAccess(steadySince);
             standingHeirs.review();
             keptImages.review();
+            copies.review();
             if (isSettled()) {
                 membersUpkeep.review(held.values(), host.newestCatalog());
             }

@@ -39,13 +39,15 @@ final class KeptImages {
 
     private final Context context;
     private final Apps apps;
+    private final BindingCopies copies;
     private final BiConsumer<Integer, HeirNote> send;
     private final Map<Integer, Request> byOwner = new TreeMap<>();
     private boolean changed;
 
-    KeptImages(OwnershipContext ownership, BiConsumer<Integer, HeirNote> send) {
+    KeptImages(OwnershipContext ownership, BindingCopies copies, BiConsumer<Integer, HeirNote> send) {
         this.context = ownership.context();
         this.apps = ownership.apps();
+        this.copies = copies;
         this.send = send;
     }
 
@@ -59,6 +61,12 @@ final class KeptImages {
         changed |= byOwner.values().removeIf(request -> context.elapsed(request.at, KEPT_FOR));
         if (changed) {
             changed = false;
+            var sequences = new TreeMap<Integer, Long>();
+            byOwner.values().stream()
+                    .flatMap(request -> request.slots.stream())
+                    .filter(slot -> slot.sequence() > 0)
+                    .forEach(slot -> sequences.merge(slot.slot(), slot.sequence(), Math::max));
+            copies.keep(sequences);
             apps.keepImages(byOwner.values().stream()
                     .flatMap(request -> request.slots.stream())
                     .flatMap(HeirNote.Slot::toKeep)

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has another box keep the images of each of this box's awake slots, so that a failover needs no registry (rule 26). The beat names
  * those standing heirs, and a warden reads it before any seal. Edges carry the {@linkplain HeirNote notes}, so none of this calls
- * the bucket.
+ * the bucket. With witnesses every slot has a standing heir, which keeps a {@linkplain BindingCopies copy of its binding} too.
  *
  * <p>When a slot changes its heir, the one that has the images keeps them, and stays in the beat, until the new one has them too.
  * That holds after a refusal as well, since in an outage of the registry no other box would get any of them.
@@ -47,14 +47,24 @@ final class StandingHeirs {
     /** In one slot. Less busy apps fetch their images when they fail over. */
     private static final int MOST_IMAGES = 256;
 
-    private record Told(Set<String> images, LocalTick at, boolean answered) {}
+    /** The beat names the heir of each. */
+    private static final int MOST_SLOTS_A_BOX = 256;
+
+    /** A binding that changes more often would be read again and again, and its copy still be stale. */
+    private static final Duration SETTLED_AFTER = Duration.ofSeconds(10);
+
+    private record Written(long sequence, LocalTick at) {}
+
+    private record Told(Set<String> contents, LocalTick at, boolean answered) {}
 
     private final OwnershipContext ownership;
     private final Context context;
+    private final Map<Integer, Holding> held;
+    private final Map<Integer, Written> written = new HashMap<>();
     private final BiConsumer<Integer, HeirNote> send;
 
     // By slot. Members go by their numbers.
-    private SortedMap<Integer, HeirNote.Slot> awake = new TreeMap<>();
+    private SortedMap<Integer, HeirNote.Slot> toKeep = new TreeMap<>();
     private SortedMap<Integer, Integer> dealt = new TreeMap<>();
     private final Map<Integer, Integer> ready = new HashMap<>();
 
@@ -66,17 +76,40 @@ final class StandingHeirs {
     private final Map<Integer, Told> toldByHeir = new TreeMap<>();
     private @Nullable Dealing dealing;
 
-    StandingHeirs(OwnershipContext ownership, BiConsumer<Integer, HeirNote> send) {
+    StandingHeirs(OwnershipContext ownership, Map<Integer, Holding> held, BiConsumer<Integer, HeirNote> send) {
         this.ownership = ownership;
         this.context = ownership.context();
+        this.held = held;
         this.send = send;
     }
 
-    /** For the beat. */
+    /** Whether every slot has a standing heir, which keeps a copy of its binding. Without witnesses, the lease leaves time to read it. */
+    static boolean keepBindings(Roster roster) {
+        return roster.settings().witness()
+                && roster.slots() <= MOST_SLOTS_A_BOX * roster.members().size();
+    }
+
+    /** For the beat: the heirs of the slots that have images to keep. */
     SortedMap<Integer, Integer> stated() {
-        var stated = new TreeMap<>(dealt);
+        SortedMap<Integer, Integer> stated = dealt(true);
         stated.putAll(ready);
         return stated;
+    }
+
+    /** For the beat: the heirs of the rest. */
+    SortedMap<Integer, Integer> keepersOfCopies() {
+        return dealt(false);
+    }
+
+    private SortedMap<Integer, Integer> dealt(boolean withImages) {
+        var some = new TreeMap<>(dealt);
+        some.keySet().removeIf(slot -> hasImages(slot) != withImages);
+        return some;
+    }
+
+    private boolean hasImages(int slot) {
+        HeirNote.Slot wanted = toKeep.get(slot);
+        return wanted != null && !wanted.images().isEmpty();
     }
 
     /** The number of the member that has the slot's images, or 0. */
@@ -86,36 +119,39 @@ final class StandingHeirs {
 
     /** After each beat. */
     void review() {
-        awake = awakeSlots();
+        toKeep = slotsToKeep();
         Roster roster = ownership.roster();
         Member self = roster.member(ownership.self().number());
-        if (self == null || (awake.isEmpty() && toldByHeir.isEmpty())) {
+        if (self == null || (toKeep.isEmpty() && toldByHeir.isEmpty())) {
             return;
         } else if (dealing == null || dealing.epoch() != roster.epoch()) {
             dealing = new Dealing(roster, self);
         }
-        ready.entrySet().removeIf(heir -> !awake.containsKey(heir.getKey()) || roster.member(heir.getValue()) == null);
+        ready.entrySet().removeIf(heir -> !hasImages(heir.getKey()) || roster.member(heir.getValue()) == null);
         refusedAt.values().forEach(byHeir -> byHeir.values().removeIf(at -> context.elapsed(at, REFUSAL_COUNTS_FOR)));
         refusedAt.values().removeIf(Map::isEmpty);
         everDealt.entrySet().removeIf(heir -> hasGivenUpOn(heir.getKey(), heir.getValue()));
         var costs = new TreeMap<Integer, Cost>();
-        awake.forEach((slot, load) -> costs.put(slot, load.cost()));
+        toKeep.forEach((slot, load) -> costs.put(slot, load.cost()));
+        // A copy of a binding is cheap to make again, so a slot is dealt afresh when it first has images.
+        SortedMap<Integer, Integer> earlier = dealt(false);
+        earlier.putAll(everDealt);
         dealt = dealing.deal(
                 costs,
-                everDealt,
+                earlier,
                 (slot, heir) -> refusedAt.getOrDefault(slot, Map.of()).containsKey(heir.number()),
                 Set.copyOf(ready.values()),
-                ready.equals(dealt));
-        everDealt.putAll(dealt);
+                ready.equals(dealt(true)));
+        everDealt.putAll(dealt(true));
         tellHeirs(roster);
     }
 
     void heard(int heir, HeirNote.Keeping answer) {
-        toldByHeir.computeIfPresent(heir, (_, told) -> new Told(told.images(), told.at(), true));
-        awake.forEach((slot, wanted) -> {
+        toldByHeir.computeIfPresent(heir, (_, told) -> new Told(told.contents(), told.at(), true));
+        toKeep.forEach((slot, wanted) -> {
             if (answer.refused().contains(slot)) {
                 refusedAt.computeIfAbsent(slot, _ -> new HashMap<>()).putIfAbsent(heir, context.now());
-            } else if (dealt.getOrDefault(slot, 0) == heir
+            } else if (hasImages(slot) && dealt.getOrDefault(slot, 0) == heir
                     && wanted.images().stream().map(AppImage::digest).allMatch(answer.digests()::contains)) {
                 ready.put(slot, heir);
                 refusedAt.getOrDefault(slot, new HashMap<>()).remove(heir);
@@ -131,10 +167,17 @@ final class StandingHeirs {
                         since, FIRST_PATIENCE.multipliedBy(1L << Math.min(MOST_DOUBLINGS, byHeir.size() - 1)));
     }
 
-    private SortedMap<Integer, HeirNote.Slot> awakeSlots() {
+    private SortedMap<Integer, HeirNote.Slot> slotsToKeep() {
         var slots = new TreeMap<Integer, HeirNote.Slot>();
+        boolean all = keepBindings(ownership.roster());
+        written.keySet().retainAll(held.keySet());
+        if (all) {
+            held.keySet()
+                    .forEach(slot -> slots.put(
+                            slot, new HeirNote.Slot(slot, Cost.NONE, List.of(), List.of(), settledSequence(slot))));
+        }
         ownership.apps().awake().stream()
-                .filter(app -> app.image().isPresent())
+                .filter(app -> all || app.image().isPresent())
                 .collect(Collectors.groupingBy(AwakeApp::slot))
                 .forEach((slot, apps) -> slots.put(
                         slot,
@@ -142,8 +185,18 @@ final class StandingHeirs {
                                 slot,
                                 apps.stream().map(app -> app.load().cost()).reduce(Cost.NONE, Cost::plus),
                                 imagesOf(apps, AwakeApp::image),
-                                imagesOf(apps, AwakeApp::nextImage))));
+                                imagesOf(apps, AwakeApp::nextImage),
+                                all ? settledSequence(slot) : 0)));
         return slots;
+    }
+
+    /** 0 while the binding is changing. */
+    private long settledSequence(int slot) {
+        Holding holding = held.get(slot);
+        long sequence = holding == null ? 0 : holding.binding().sequence();
+        Written last = written.merge(
+                slot, new Written(sequence, LocalTick.LONG_AGO), (was, _) -> was.sequence() == sequence ? was : new Written(sequence, context.now()));
+        return context.elapsed(last.at(), SETTLED_AFTER) ? sequence : 0;
     }
 
     private static List<AppImage> imagesOf(List<AwakeApp> apps, Function<AwakeApp, Optional<AppImage>> which) {
@@ -158,7 +211,7 @@ final class StandingHeirs {
         toldByHeir.keySet().removeIf(heir -> roster.member(heir) == null);
         var slotsByHeir = new TreeMap<Integer, List<HeirNote.Slot>>();
         toldByHeir.keySet().forEach(heir -> slotsByHeir.put(heir, new ArrayList<>()));
-        awake.forEach((slot, wanted) -> Stream.of(dealt, ready)
+        toKeep.forEach((slot, wanted) -> Stream.of(dealt, ready)
                 .flatMap(heirs -> Stream.ofNullable(heirs.get(slot)))
                 .distinct()
                 .forEach(heir -> slotsByHeir
@@ -168,14 +221,15 @@ final class StandingHeirs {
     }
 
     private void tell(int heir, List<HeirNote.Slot> slots) {
-        var images = new TreeSet<String>();
-        slots.forEach(slot -> slot.toKeep().forEach(image -> images.add(slot.slot() + " " + image.digest())));
+        var contents = new TreeSet<String>();
+        slots.forEach(slot -> slot.toKeep().forEach(image -> contents.add(slot.slot() + " " + image.digest())));
+        slots.forEach(slot -> contents.add(slot.slot() + " " + slot.sequence()));
         Told last = toldByHeir.get(heir);
         if (last == null
-                || !last.images().equals(images)
+                || !last.contents().equals(contents)
                 || context.elapsed(last.at(), last.answered() ? RENEW_EVERY : UNANSWERED)) {
             send.accept(heir, new HeirNote.Keep(slots));
-            toldByHeir.compute(heir, (_, _) -> slots.isEmpty() ? null : new Told(images, context.now(), false));
+            toldByHeir.compute(heir, (_, _) -> slots.isEmpty() ? null : new Told(contents, context.now(), false));
         }
     }
 }

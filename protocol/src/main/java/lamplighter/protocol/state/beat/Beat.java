@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -84,6 +86,7 @@ public record Beat(
      * @param news see {@link LoadNews}
      * @param sequences of the slots that it holds or has lately left. While it joins, those of its predecessor.
      * @param readiness null from a box that prepares nothing, and from 0.6.1
+     * @param copies for each slot with no images to keep, the number of the standing heir that keeps a copy of its binding
      * @param recovering whether it has orphans to wake or to start. Its usage may not show them yet.
      */
     public record Load(
@@ -114,7 +117,10 @@ public record Beat(
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
             boolean recovering,
 
-            @Nullable Readiness readiness) {
+            @Nullable Readiness readiness,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            SortedMap<Integer, Integer> copies) {
         public static final Load NONE = new Load(0, 0, Usage.NONE, List.of());
 
         public Load(int slots, long digest, Usage usage, List<AppLoad> apps) {
@@ -132,7 +138,8 @@ public record Beat(
                     LoadNews.IDLE,
                     null,
                     false,
-                    null);
+                    null,
+                    new TreeMap<>());
         }
 
         /** As the roster is to have it. */
@@ -174,7 +181,8 @@ public record Beat(
                     itsNews,
                     sequences,
                     recovering,
-                    readiness);
+                    readiness,
+                    copies);
         }
 
         public Load with(@Nullable Sequences stated) {
@@ -192,7 +200,8 @@ public record Beat(
                     news,
                     stated,
                     recovering,
-                    readiness);
+                    readiness,
+                    copies);
         }
 
         /** What the box's next beat says, if its size shows that it is idle. */
@@ -212,7 +221,8 @@ public record Beat(
                     LoadNews.IDLE,
                     null,
                     false,
-                    null);
+                    null,
+                    copies);
         }
 
         public static long digestOf(int slot) {

@@ -21,8 +21,9 @@ public sealed interface HeirNote {
     /**
      * @param images of its awake apps
      * @param nextImages of versions that were set for them. An heir that lacks one keeps the slot, since the app can fall back.
+     * @param sequence that of its binding, if a copy is worth keeping, and otherwise 0
      */
-    record Slot(int slot, Cost cost, List<AppImage> images, List<AppImage> nextImages) {
+    record Slot(int slot, Cost cost, List<AppImage> images, List<AppImage> nextImages, long sequence) {
         public Stream<AppImage> toKeep() {
             return Stream.concat(images.stream(), nextImages.stream());
         }

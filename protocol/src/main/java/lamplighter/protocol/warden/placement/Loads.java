@@ -159,6 +159,11 @@ public final class Loads {
                 .orElse(0);
     }
 
+    /** The number of the member that keeps a copy of the binding of a slot with no images, or 0. */
+    int keeperOfCopy(Roster roster, int slot) {
+        return ofHeir(roster, slot).copies().getOrDefault(slot, 0);
+    }
+
     static int standingHeirIn(Beat.Load load, int slot) {
         Readiness readiness = load.readiness();
         return readiness == null ? 0 : readiness.standingHeirs().getOrDefault(slot, 0);

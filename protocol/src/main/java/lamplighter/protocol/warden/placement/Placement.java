@@ -3,6 +3,7 @@ package lamplighter.protocol.warden.placement;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -174,7 +175,9 @@ public final class Placement {
                 .forEach((constraint, count) ->
                         shares.put(constraint, shares(takers.of(constraint), constraint, count.intValue())));
         IntStream.Builder pairs = IntStream.builder();
-        for (Need need : needs) {
+        var waiting = new ArrayDeque<>(needs);
+        for (int turn = 0; !waiting.isEmpty(); turn++) {
+            Need need = waiting.remove();
             Shares among = shares.computeIfAbsent(
                     constraintOf(need.slot()), constraint -> shares(takers.of(constraint), constraint, 0));
             int box = choose(need, among, _ -> true);
@@ -182,6 +185,14 @@ public final class Placement {
                 among.leastAsleep = objection(need, false, among, box);
             }
             Seat seat = among.seats.get(box);
+            int keeper = loads.keeperOfCopy(roster, need.slot());
+            if (turn < needs.size()
+                    && keeper != 0
+                    && keeper != seat.member.number()
+                    && need.cost().shareOf(size) < LARGE) {
+                waiting.add(need); // It would take the place of a slot whose copy that box has.
+                continue;
+            }
             seat.add(need.cost());
             seat.expect(need.cost());
             if (asked.contains(need.slot())) {
@@ -210,6 +221,16 @@ public final class Placement {
                         && graveConcerns(need, among, standing) <= graveConcerns(need, among, best)
                         && !(dark && isTooBusyFor(need, among.seats.get(standing), among.seats.get(best)))
                 ? standing
+                : dark ? orKeeperOfCopy(best, need, among, open) : best;
+    }
+
+    /** A copy of the binding saves one read, and evening the fleet out afterwards would cost more. So its keeper only wins ties. */
+    private int orKeeperOfCopy(int best, Need need, Shares among, IntPredicate open) {
+        int keeper = among.indexOf(loads.keeperOfCopy(roster, need.slot()));
+        return keeper >= 0
+                        && open.test(keeper)
+                        && objection(need, true, among, keeper) <= objection(need, true, among, best)
+                ? keeper
                 : best;
     }
 

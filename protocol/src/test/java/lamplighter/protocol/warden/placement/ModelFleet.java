@@ -202,7 +202,8 @@ final class ModelFleet {
                             1,
                             Sequences.of(roster.floor(), held),
                             false,
-                            new Readiness(standingHeirs, List.of(), List.of())));
+                            new Readiness(standingHeirs, List.of(), List.of()),
+ new TreeMap<>()));
         }
     }
 
