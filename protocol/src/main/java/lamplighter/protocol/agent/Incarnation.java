@@ -385,7 +385,10 @@ final class Incarnation {
             }
             current.filter(seals ->
                             held.inheritsBy(seals) && signed.isByMemberOf(follower.roster(), surroundings.signer()))
-                    .ifPresent(held::inherit);
+                    .ifPresent(seals -> {
+                        held.inherit(seals);
+                        Optional.ofNullable(notice.wanted()).ifPresent(slots -> slots.forEach(held::wanted));
+                    });
         }
     }
 

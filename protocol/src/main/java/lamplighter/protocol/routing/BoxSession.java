@@ -1,6 +1,7 @@
 package lamplighter.protocol.routing;
 
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -95,7 +96,7 @@ final class BoxSession {
     private Duration retry = FIRST_RETRY;
     private LocalTick nextAsk = LocalTick.LONG_AGO;
     private long epoch;
-    private final Set<Integer> wanted = new TreeSet<>();
+    private final Set<Integer> wanted = new LinkedHashSet<>();
     private int edges;
     private boolean hintQueued;
 

@@ -109,7 +109,7 @@ public final class ControlPlane {
         });
         keeper = new RouteKeeper(context, disk, follower, catalog, publisher, sessions::callAll);
         demand = new Demand(context, routes, sessions);
-        relay = new RosterRelay(context, follower, sessions, seen);
+        relay = new RosterRelay(context, follower, sessions, seen, demand);
         reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
         router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters, seen);
     }

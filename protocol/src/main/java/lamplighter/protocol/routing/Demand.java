@@ -1,22 +1,29 @@
 package lamplighter.protocol.routing;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/** The slots that requests have lately found dark. Their heirs are told, and claim them before any sleeping slot. */
+/** The slots that requests have lately found dark. Their heirs are told, and claim them first, beginning with the busiest. */
 final class Demand {
     private static final Duration REMEMBERED = Duration.ofSeconds(3);
     private static final Duration TELL_AGAIN = Duration.ofMillis(500);
 
     private static final class Want {
+        /** It grows with the number of requests that wait, and with how long they have. */
+        long asks;
+
         LocalTick asked = LocalTick.LONG_AGO;
         LocalTick told = LocalTick.LONG_AGO;
 
@@ -27,7 +34,7 @@ final class Demand {
     private final Context context;
     private final Routes routes;
     private final BoxSessions sessions;
-    private final Set<Integer> fresh = new ConcurrentSkipListSet<>();
+    private final Map<Integer, Long> fresh = new ConcurrentSkipListMap<>();
     private final Map<Integer, Want> wants = new LinkedHashMap<>();
 
     Demand(Context context, Routes routes, BoxSessions sessions) {
@@ -38,17 +45,29 @@ final class Demand {
 
     /** Any thread may call. */
     void note(int slot) {
-        fresh.add(slot);
+        fresh.merge(slot, 1L, Long::sum);
     }
 
     /** Tells the heir of every wanted slot, if it has not been told lately. */
     void passOn(Roster roster) {
         LocalTick now = context.now();
-        for (Iterator<Integer> slots = fresh.iterator(); slots.hasNext(); slots.remove()) {
-            wants.computeIfAbsent(slots.next(), _ -> new Want()).asked = now;
-        }
+        fresh.keySet().forEach(slot -> takeUp(slot, now));
         wants.values().removeIf(want -> want.asked.plus(REMEMBERED).isBefore(now));
-        wants.forEach((slot, want) -> tell(slot, want, roster, now));
+        busiestFirst(wants.keySet()).forEach(slot -> tell(slot, requireNonNull(wants.get(slot)), roster, now));
+    }
+
+    /** Those of the slots that are wanted. */
+    List<Integer> busiestFirst(Collection<Integer> slots) {
+        return slots.stream()
+                .filter(wants::containsKey)
+                .sorted(Comparator.comparingLong(slot -> -requireNonNull(wants.get(slot)).asks))
+                .toList();
+    }
+
+    private void takeUp(int slot, LocalTick now) {
+        Want want = wants.computeIfAbsent(slot, _ -> new Want());
+        want.asks += requireNonNullElse(fresh.remove(slot), 0L);
+        want.asked = now;
     }
 
     /**
@@ -59,8 +78,8 @@ final class Demand {
         LocalTick now = context.now();
         Routes.Entry route = routes.get(slot);
         boolean released = route != null && route.state() == Routes.State.RELEASED;
-        if (fresh.remove(slot) || (released && roster.settings().rideOut())) {
-            wants.computeIfAbsent(slot, _ -> new Want()).asked = now;
+        if (fresh.containsKey(slot) || (released && roster.settings().rideOut())) {
+            takeUp(slot, now);
         }
         Want want = wants.get(slot);
         if (want != null) {

@@ -32,6 +32,7 @@ final class RosterRelay {
     private final RosterFollower follower;
     private final BoxSessions sessions;
     private final SeenVersions seen;
+    private final Demand demand;
 
     /** From members that asked about an epoch which the edge had read before its receipt came. */
     private final Map<BoxSession, ToEdge.RosterQuery> askedTooSoon = new LinkedHashMap<>();
@@ -39,7 +40,8 @@ final class RosterRelay {
     private Scheduler.Timer patience = Scheduler.Timer.NONE;
     private @Nullable Newest newest;
 
-    RosterRelay(Context context, RosterFollower follower, BoxSessions sessions, SeenVersions seen) {
+    RosterRelay(Context context, RosterFollower follower, BoxSessions sessions, SeenVersions seen, Demand demand) {
+        this.demand = demand;
         this.context = context;
         this.seen = seen;
         this.follower = follower;
@@ -92,8 +94,7 @@ final class RosterRelay {
                 .forEach((slot, heir) -> slotsByHeir
                         .computeIfAbsent(heir, _ -> new ArrayList<>())
                         .add(slot));
-        slotsByHeir.forEach((heir, slots) ->
-                sessions.tell(List.of(heir), new ToBox.Sealed(receipt, seen.of(slots), seen.volumesOf(slots))));
+        slotsByHeir.forEach((heir, slots) -> sessions.tell(List.of(heir), new ToBox.Sealed(receipt, seen.of(slots), seen.volumesOf(slots), demand.busiestFirst(slots))));
     }
 
     private void written(Receipt.Revision signed, RosterUpdate update) {

@@ -100,13 +100,14 @@ public sealed interface ToBox {
     /** A {@link ToEdge.ForMember} from the member with that number. */
     record FromMember(int from, HeirNote note) implements ToBox {}
 
-    /** A warden's {@link ToEdge.Sealed}, for an heir that it names, with what the edge's visitors have seen of that heir's new slots and their volumes. */
-    record Sealed(
-            Signed receipt,
-            @Nullable Sequences seen,
-            @Nullable List<VolumeMark> saved) implements ToBox {
+    /**
+     * A warden's {@link ToEdge.Sealed}, for an heir that it names, with what the edge's visitors have seen of that heir's new slots and their volumes.
+     *
+     * @param wanted those of the slots that requests are waiting for, busiest first
+     */
+    record Sealed(Signed receipt, @Nullable Sequences seen, @Nullable List<VolumeMark> saved, @Nullable List<Integer> wanted) implements ToBox {
         public Sealed(Signed receipt) {
-            this(receipt, null, null);
+            this(receipt, null, null, null);
         }
     }
 
