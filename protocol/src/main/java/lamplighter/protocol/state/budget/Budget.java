@@ -40,8 +40,11 @@ public final class Budget {
     /** Of the budget, while seals go first. It is half of the least that claims get in a brown-out. */
     private static final double LEFT_TO_SEALS = 0.025;
 
-    /** In requests for each standby: its claim, and a read if it has yet to make that. */
-    private static final int FAILOVER_LASTS = 2;
+    /** At most: a read of its binding, its claim, and a read of its last owner's beat. */
+    private static final int REQUESTS_PER_ORPHAN = 3;
+
+    /** About the requests a second that they make in a failover, however small the fleet and its budget: polls, listings and reports. */
+    private static final double EDGES_AND_WARDENS = 80;
 
     private static final double CATCHING_UP = 2;
     private static final double MOST_CATCHING_UP = 8;
@@ -124,7 +127,8 @@ public final class Budget {
 
     /** The stored roster has that many standbys, and this box that many claims. */
     public void standingBy(int claims, int standbys) {
-        failover.follow(claims, standbys, timeFor(standbys).multipliedBy(FAILOVER_LASTS), context.now());
+        double rate = forHeirs() * timings.get().spareRate();
+        failover.follow(claims, standbys, Spans.ofSeconds(REQUESTS_PER_ORPHAN * standbys / rate), context.now());
     }
 
     /** About how long the fleet's moves will still take. */
@@ -163,7 +167,12 @@ public final class Budget {
     /** The deadlines of a brown-out count on boxes that catch up. */
     private double mostForClaims() {
         double share = failover.at(context.now());
-        return health.isSlow() || share == 1 ? Double.MAX_VALUE : Math.max(share, fairShare());
+        return health.isSlow() || share == 1 ? Double.MAX_VALUE : forHeirs() * Math.max(share, fairShare());
+    }
+
+    /** Of the spare rate, in a failover. */
+    private double forHeirs() {
+        return Math.max(LEAST_WHILE_PROMPT, 1 - EDGES_AND_WARDENS / timings.get().spareRate());
     }
 
     /**

@@ -26,7 +26,7 @@ public final class BeatScanner {
     /** For the first warden. The others get less by their rank, so that all of them together make a few times as many. */
     private static final int MOST_CALLS = 256;
 
-    /** On a slow bucket calls are paced too, and it takes this many to fill what a brown-out leaves. */
+    /** On a slow bucket it takes this many to fill what a brown-out leaves. */
     private static final int MOST_SLOW_CALLS = 512;
 
     /** Of that rate, for a warden that did not write the mark. It mostly repeats the work of the one that did. */
@@ -160,15 +160,16 @@ public final class BeatScanner {
         boolean slow = context.bucketHealth().isSlow();
         return busy.size() < Math.ceilDiv(slow ? MOST_SLOW_CALLS : MOST_CALLS, sharers)
                 && !isBusyWith(observed)
-                && (slow ? pacer.takeTurn(slowRate(sharers)) : hasTurnBesideHeirs())
+                && pacer.takeTurn(slow ? slowRate(sharers) : promptRate())
                 && busy.add(observed.box);
     }
 
     /** While there are standbys, the spare rate is theirs. */
-    private boolean hasTurnBesideHeirs() {
+    private double promptRate() {
         Roster roster = follower.roster();
         return roster.standbys() == null
-                || pacer.takeTurn(SHARE_BESIDE_HEIRS * roster.settings().budget());
+                ? roster.timings().spareRate()
+                : SHARE_BESIDE_HEIRS * roster.settings().budget();
     }
 
     private double slowRate(int sharers) {

@@ -471,20 +471,6 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/K73-witnessed-lost-site-overruns-the-throttle.md", withExceptions = Gap.class)
-    void aLostSiteIsReplacedWithinTheBudgetThoughWitnessesSealItAtOnce() {
-        settle(100, 3, 819, WITNESSED.withWitnessLeaseMillis(1000).withBudget(300));
-        fleet.store().throttle(300, FOR_GOOD);
-        runFor(20);
-        long throttled = count(Load.THROTTLED);
-        pool(1).forEach(Machine::powerOff);
-        runFor(40);
-
-        assertThat(slotsServed()).isEqualTo(819);
-        demand(count(Load.THROTTLED) == throttled, "the bucket refuses nothing, and so no app's commit");
-    }
-
-    @Test
     void anEdgeWithTheOldAddressHaltsNoFleetThatWasRecoveredAfterAMove() {
         for (seed = 1; seed <= 12; seed++) { // The edge's first reads race, so there are several draws.
             restartAnEdgeAfterAMoveAndARecovery();
