@@ -25,6 +25,7 @@ import lamplighter.protocol.warden.detection.Alarms;
 import lamplighter.protocol.warden.detection.BeatScanner;
 import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.LoadReader;
+import lamplighter.protocol.warden.detection.OthersSuspects;
 import lamplighter.protocol.warden.placement.Fitness;
 import lamplighter.protocol.warden.placement.Loads;
 import lamplighter.protocol.warden.placement.MoveSchedule;
@@ -45,6 +46,7 @@ final class SlotAssigner {
     private final Loads loads;
     private final LoadReader reader;
     private final Alarms alarms;
+    private final OthersSuspects othersSuspects;
     private final Rebalancer rebalancer;
     private final MoveSchedule schedule = new MoveSchedule();
     private final UnwellMinority unwell = new UnwellMinority();
@@ -60,6 +62,7 @@ final class SlotAssigner {
         loads = new Loads(context::now);
         reader = new LoadReader(context, table, scanner, loads);
         alarms = new Alarms(context, table, scanner);
+        othersSuspects = new OthersSuspects(context, table, roster);
         rebalancer = new Rebalancer(context, reader, loads, mover, roster.epoch(), review);
         admissions = roster.admissions();
         lastJoin = context.now();
@@ -69,6 +72,7 @@ final class SlotAssigner {
     /** Takes each new epoch, with the last one taken, and such of the changes between them as are known. */
     void follow(Roster before, Roster roster, List<Change> changes) {
         reader.follow(before, roster);
+        othersSuspects.follow(before, roster);
         rebalancer.follow(before, roster, changes);
         unwell.follow(roster, context.now());
         lastJoin = roster.admissions() == admissions ? lastJoin : context.now();
@@ -145,7 +149,7 @@ final class SlotAssigner {
         // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
         Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL || member.isStuck());
         // After a power cut, the first few boxes to be back would stand by for the whole fleet.
-        return Standbys.changes(
+        int[] pairs = Standbys.changes(
                 next,
                 Fitness.of(
                         next,
@@ -154,7 +158,9 @@ final class SlotAssigner {
                 loads,
                 doubted.or(table::isSuspect).and(Predicate.not(table::fellSilentBeforeWeStarted)),
                 doubted.or(table::isOverdue),
-                alarms.current());
+                othersSuspects.addedTo(alarms.current(), next));
+        othersSuspects.named(next, pairs);
+        return pairs;
     }
 
     private static Map<Integer, Integer> successors(Roster before, Change members) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.check.IncarnationHistory;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
@@ -57,6 +58,18 @@ class EarlyNoticeTest extends ImageIncident {
         assertThat(secondsSince(lastBeat)).isLessThan(3.5);
         runUntil(() -> noticedAt.size() == APPS_A_BOX);
         assertThat(lifeOf(victim).isSealed()).isFalse();
+    }
+
+    @Test
+    void aWardenWhoseOwnBeatsHangDoesNotCallOffItsStandbys() {
+        BoxMachine warden = wardens().getFirst();
+        IncarnationHistory life = lifeOf(warden);
+
+        warden.uplink().delayRequests("put beats/", FOR_GOOD, FOR_GOOD);
+        runUntil(() -> history.roster().standbys() != null);
+        runUntil(() -> life.isSealed() || history.roster().standbys() == null);
+
+        assertThat(life.isSealed()).isTrue();
     }
 
     @Test
