@@ -44,7 +44,7 @@ A 32-bit program could open TCP, but no socket of a forbidden kind, and none thr
 ## Not fixed
 
 **Two wardens can take turns at naming and removing a standby,** about once a second, and each turn kills the early runs. That costs their head start and some CPU. It was seen when a box's beats stalled while it could still
-write the roster, and when a box restarted before its old incarnation was sealed. In the second case, that box's own warden made the removals. The cause was not traced.
+write the roster, and when a box restarted before its old incarnation was sealed. In the second case, that box's own warden made the removals. [It has since been fixed.](one-pace.md#two-faults)
 
 ## The checkers that changed
 

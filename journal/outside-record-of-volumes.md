@@ -49,7 +49,7 @@ All waits are now judged by one reading.
 
 Three guesses were wrong. A fallback or a rollback keeps the app's folders. `volume=` with no value finds the image's folders again. A rewrite never ends in zeros that its object lacks.
 
-**An untraced lead.** With witnesses, a box that was lost within a second of an upgrade in place took 22 to 28 s to replace, in all three tries. Other lost boxes took 5 to 9 s.
+**[K96](bugs/K96-box-has-no-witnesses-in-an-upgrade.md).** With witnesses, a box that was lost within a second of an upgrade in place took 22 to 28 s to replace, in all three tries. Other lost boxes took 5 to 9 s.
 
 ## Changes to checks
 

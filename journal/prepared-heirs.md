@@ -83,4 +83,3 @@ None of these was built.
 - An app that leaves a shared slot still waits for several writes of the catalog, which took 5 s in one simulated move.
 - Splitting slots moves apps without preparing them.
 - An app with the box's own `--app-image` has no standing heir, since no version names its build.
-- A standing heir keeps no copy of the binding. Its owner's note has the slots, so that needs no new message.

@@ -471,6 +471,20 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/K96-box-has-no-witnesses-in-an-upgrade.md", withExceptions = Gap.class)
+    void aWitnessedBoxThatIsLostAsItIsUpgradedIsReplacedAsSoonAsAnyOther() {
+        open(6, 3, 1, RIDING.withWitnessLeaseMillis(1000));
+        BoxMachine box = owner();
+        box.agent().upgrade();
+        runUntil(() -> box.agent().upgrades() == 1);
+
+        box.powerOff();
+        double seconds = runUntilShopLeaves(box);
+
+        demand(seconds < 3, "witnesses have a lost box replaced within seconds");
+    }
+
+    @Test
     void anEdgeWithTheOldAddressHaltsNoFleetThatWasRecoveredAfterAMove() {
         for (seed = 1; seed <= 12; seed++) { // The edge's first reads race, so there are several draws.
             restartAnEdgeAfterAMoveAndARecovery();
