@@ -60,7 +60,7 @@ public record CatalogHead(
     public static final String KEY = "catalog/head";
     public static final String COPY_KEY = "catalog/copy";
     public static final int MAX_SLOTS = 1 << 22;
-    public static final int DEFAULT_SLOTS = 4096;
+    public static final int DEFAULT_SLOTS = 8192;
 
     /** About 600 kB. */
     public static final int USUAL_PAGE_SIZE = 16_384;
