@@ -94,7 +94,9 @@ final class RosterRelay {
                 .forEach((slot, heir) -> slotsByHeir
                         .computeIfAbsent(heir, _ -> new ArrayList<>())
                         .add(slot));
-        slotsByHeir.forEach((heir, slots) -> sessions.tell(List.of(heir), new ToBox.Sealed(receipt, seen.of(slots), seen.volumesOf(slots), demand.busiestFirst(slots))));
+        slotsByHeir.forEach((heir, slots) -> sessions.tell(
+                List.of(heir),
+                new ToBox.Sealed(receipt, seen.of(slots), seen.volumesOf(slots), demand.busiestFirst(slots))));
     }
 
     private void written(Receipt.Revision signed, RosterUpdate update) {

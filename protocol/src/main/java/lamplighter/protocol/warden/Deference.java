@@ -14,6 +14,9 @@ final class Deference {
     /** A leader that has work writes such an epoch more often than this. */
     private static final Duration AT_WORK_FOR = Duration.ofSeconds(1);
 
+    /** The work for fewer boxes is cheap to repeat, and the writer of an epoch may have died since. */
+    private static final int MANY = 10;
+
     private final Context context;
     private Roster known;
     private LocalTick workedAt = LocalTick.LONG_AGO;
@@ -27,7 +30,8 @@ final class Deference {
     Duration of(int rank, Roster roster) {
         if (roster.epoch() != known.epoch()
                 && (!known.departures().equals(roster.departures())
-                        || roster.standbysSince(known).findAny().isPresent())) {
+                        || roster.standbysSince(known).findAny().isPresent())
+                && (hasManySilent(known) || hasManySilent(roster))) {
             workedAt = context.now();
         }
         known = roster;
@@ -35,5 +39,13 @@ final class Deference {
                 && !context.elapsed(workedAt, AT_WORK_FOR)
                 && !context.bucketHealth().isSlow();
         return roster.timings().takeoverDelay(rank).plus(leaderIsAtWork ? Timings.MARK_PERIOD : Duration.ZERO);
+    }
+
+    private static boolean hasManySilent(Roster roster) {
+        return roster.standbysSince(Roster.EMPTY)
+                        .map(roster::heirNumber)
+                        .distinct()
+                        .count()
+                >= MANY;
     }
 }

@@ -53,7 +53,10 @@ final class BindingCopies {
     /** After each beat. One read is under way at a time, and none while the bucket has better things to do. */
     void review() {
         if (reading
-                || ownership.context().bucketHealth().strained(ownership.context().now())
+                || ownership
+                        .context()
+                        .bucketHealth()
+                        .strained(ownership.context().now())
                 || ownership.budget().fleetNeeds().compareTo(BRIEF) > 0) {
             return;
         }
@@ -88,7 +91,8 @@ final class BindingCopies {
         Copy copy = copies.remove(slot);
         // A claim over it is not compared with what this box has seen since.
         boolean isNewestSeen = copy != null
-                && SeenBinding.of(copy.binding()).equals(ownership.reads().known(slot).seen());
+                && SeenBinding.of(copy.binding())
+                        .equals(ownership.reads().known(slot).seen());
         return copy != null && isNewestSeen && onlyASealCanFree(slot, copy.owner()) ? copy : null;
     }
 

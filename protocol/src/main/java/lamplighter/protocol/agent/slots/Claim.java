@@ -122,7 +122,10 @@ final class Claim {
     /** The first read was made long ago. */
     void startFrom(BindingCopies.Copy copy) {
         if (ownership.roster().hasLeft(copy.owner())) {
-            queue(1, job -> write(copy.binding(), copy.tag(), ownership.follower().storeNow(), copy.epoch(), job));
+            queue(
+                    1,
+                    job -> write(
+                            copy.binding(), copy.tag(), ownership.follower().storeNow(), copy.epoch(), job));
         } else {
             block(copy.owner(), copy.binding(), copy.tag(), copy.epoch());
         }

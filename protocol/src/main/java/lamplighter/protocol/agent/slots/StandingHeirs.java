@@ -151,7 +151,8 @@ final class StandingHeirs {
         toKeep.forEach((slot, wanted) -> {
             if (answer.refused().contains(slot)) {
                 refusedAt.computeIfAbsent(slot, _ -> new HashMap<>()).putIfAbsent(heir, context.now());
-            } else if (hasImages(slot) && dealt.getOrDefault(slot, 0) == heir
+            } else if (hasImages(slot)
+                    && dealt.getOrDefault(slot, 0) == heir
                     && wanted.images().stream().map(AppImage::digest).allMatch(answer.digests()::contains)) {
                 ready.put(slot, heir);
                 refusedAt.getOrDefault(slot, new HashMap<>()).remove(heir);
@@ -195,7 +196,9 @@ final class StandingHeirs {
         Holding holding = held.get(slot);
         long sequence = holding == null ? 0 : holding.binding().sequence();
         Written last = written.merge(
-                slot, new Written(sequence, LocalTick.LONG_AGO), (was, _) -> was.sequence() == sequence ? was : new Written(sequence, context.now()));
+                slot,
+                new Written(sequence, LocalTick.LONG_AGO),
+                (was, _) -> was.sequence() == sequence ? was : new Written(sequence, context.now()));
         return context.elapsed(last.at(), SETTLED_AFTER) ? sequence : 0;
     }
 

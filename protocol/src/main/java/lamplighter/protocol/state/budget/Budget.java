@@ -172,7 +172,8 @@ public final class Budget {
 
     /** Of the spare rate, in a failover. */
     private double forHeirs() {
-        return Math.max(LEAST_WHILE_PROMPT, 1 - EDGES_AND_WARDENS / timings.get().spareRate());
+        return Math.max(
+                LEAST_WHILE_PROMPT, 1 - EDGES_AND_WARDENS / timings.get().spareRate());
     }
 
     /**

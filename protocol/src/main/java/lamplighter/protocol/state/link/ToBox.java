@@ -105,7 +105,11 @@ public sealed interface ToBox {
      *
      * @param wanted those of the slots that requests are waiting for, busiest first
      */
-    record Sealed(Signed receipt, @Nullable Sequences seen, @Nullable List<VolumeMark> saved, @Nullable List<Integer> wanted) implements ToBox {
+    record Sealed(
+            Signed receipt,
+            @Nullable Sequences seen,
+            @Nullable List<VolumeMark> saved,
+            @Nullable List<Integer> wanted) implements ToBox {
         public Sealed(Signed receipt) {
             this(receipt, null, null, null);
         }

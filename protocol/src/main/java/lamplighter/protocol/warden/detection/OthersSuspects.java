@@ -51,7 +51,8 @@ public final class OthersSuspects {
         LocalTick now = context.now();
         since.entrySet().removeIf(suspect -> {
             Member member = roster.member(suspect.getKey());
-            return member == null || table.of(member.box()).longestAge(now).compareTo(now.since(suspect.getValue())) < 0;
+            return member == null
+                    || table.of(member.box()).longestAge(now).compareTo(now.since(suspect.getValue())) < 0;
         });
         var unanswering = new HashSet<>(alarm.unanswering());
         unanswering.addAll(since.keySet());

@@ -68,7 +68,9 @@ class BindingCopiesTest extends Incident {
         assertThat(reads).hasValue(0);
 
         runFor(60);
-        assertThat(reads).as("once as it settles, and once after the commit with which its app went to sleep").hasValue(2);
+        assertThat(reads)
+                .as("once as it settles, and once after the commit with which its app went to sleep")
+                .hasValue(2);
     }
 
     private BoxMachine openWithACopy() {

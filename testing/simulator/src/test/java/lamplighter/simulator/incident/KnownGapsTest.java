@@ -35,7 +35,6 @@ import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.fleet.Workload;
-import lamplighter.simulator.store.Load;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
