@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
@@ -44,6 +45,8 @@ final class Trials {
 
         @Nullable
         LocalTick runsFrom;
+
+        boolean isReported;
 
         Suspect(HeldApp app, LocalTick since) {
             this.app = app;
@@ -183,6 +186,12 @@ final class Trials {
             long turnsLeft = 1 + left.dividedBy(suspect.inquest().turn());
             if (left.isZero() || (isFree && place < Math.ceilDiv(seen.size(), turnsLeft))) {
                 call(suspect);
+            } else if (!suspect.isReported) {
+                suspect.isReported = true;
+                context.report(
+                        Event.APP_AWAITS_TRIAL,
+                        "app %s waits up to %d s for its turn: it and others ran on boxes that died in a row"
+                                .formatted(suspect.app.app().name(), left.toSeconds()));
             }
         }
         bySeen.getOrDefault(false, List.of()).forEach(this::call);

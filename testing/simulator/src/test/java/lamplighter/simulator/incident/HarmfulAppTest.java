@@ -58,6 +58,7 @@ class HarmfulAppTest extends Incident {
         runFor(90);
 
         assertThat(lost).hasSize(3);
+        assertThat(count(Event.APP_AWAITS_TRIAL)).isPositive();
         onlyTheShopIsHeldBack();
     }
 
