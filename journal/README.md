@@ -23,6 +23,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Bringing the default failover to its floor](standbys-and-aimed-beats.md)
 - [Signed receipts: a relayed roster, and the claim on a seal](receipts.md)
 - [Starting orphans while the lease runs out](early-runs.md)
+- [Why the container fleet's heirs stood still](kernel-locks.md)
 - [An independent test of early runs](early-runs-tested.md)
 - [Claims that come late](late-claims.md)
 - [Releasing a slot through the beat](release-through-the-beat.md)

@@ -1,6 +1,6 @@
 # The container fleet with real images and volumes
 
-**The full fleet misses its target, and failed its one finished run. Its boxes queue for two locks of the kernel that they share, and that is not yet mended.**
+The first runs of the full fleet failed. [A later page](kernel-locks.md) has the causes, and the runs since.
 
 ## The problem
 
@@ -67,8 +67,6 @@ But three things are the product's own:
 - The guard's `runs` thread was among the sleepers, in `rtnl_newlink`. That would explain a guard that stops answering. It should never wait for that lock.
 - Standing fetches and sandboxes run at a low weight on a busy core. One that is preempted while it holds a lock would hold up all the others. That is a guess, since the holder was not recorded.
 
-Next, find the holder, mend these, and run the fleet with a kernel for each box, which tells the two causes apart.
-
 ## Small fleets
 
 These four ran side by side on that VM, on eight cores each. Times are in seconds, and with so few orphans the p99 is the longest.
@@ -80,7 +78,7 @@ These four ran side by side on that VM, on eight cores each. Times are in second
 | `small+witnessed` | e07d495a | 2; 18 | 6.29 | one never came back | the same | 83% | No early run, and starts that share a core |
 | `one-base` | e07d495a | 1; 9 | 10.09 | 12.82 | 12.82 | 56% | Only two were adopted. |
 
-None broke a promise, and all their databases were whole. The orphan that never came back, with seed 814095989, was not traced.
+None broke a promise, and all their databases were whole. The orphan that never came back, with seed 814095989, was not traced then.
 
 Another run of `small` at e07d495a, with seed 484213354 and a load of 10 to 23, had 3 deaths and 30 orphans. It gave 7.38 s at p50 and 13.14 s at p99, the latter for an app that calls a server first. 17% missed.
 

@@ -50,6 +50,14 @@ In that last run the slowest orphans had gone to a box that had replaced a dead 
 - Where most takers are ready for other slots of an owner's, a slot with no heir goes to one of those. A newcomer gets its share when the owner evens out, and the last heir keeps the images until then.
 - An owner's note says whether an app has a volume, and the heir then starts its keeper.
 
+## Orphans that did not come back in small fleets
+
+`small` kills three of five boxes, 40 s apart. An app that is on two of them in a row is a [suspect](harmful-apps.md), and one that is on all three is held back for 45 s, which outlasts the drill.
+With seed 814095989 and witnesses, an app waited 30 s behind another suspect's turn, and nothing said why. In a run of `small+busy`, one was held back. The first such run had kept no logs, so that it was the same is an inference.
+A box now logs that wait, and the drill's timeline remarks on both.
+
+With the registry down, all 9 orphans of the first death were back within 8.5 s. Of the next two deaths' 22, nine never came back: an image is on two boxes, and no third can get it.
+
 ## Options that lost
 
 | option | why not |
