@@ -15,6 +15,9 @@ Requests are the mean for each second of the run, the quiet part included. A cha
 | `headline-short`: a death a second | 7.09 / 7.89 / 13.9; 635; 2,353 | 7.06 / 7.79 / 10.5; 574; 0 | 6.94 / **7.84** / 14.0; 563; 0 |
 | `witnessed-deaths` | 1.27 / 1.65 / 2.1; 383; 0 | 1.27 / 1.61 / 2.9; 339; 0 | 1.18 / **1.44** / 2.6; 334; 0 |
 
+First heirs alone, beside the stopgap, give a `site` 6.89 / 7.70 / 7.9; 993; 2,142. So on a default fleet they are what shortens the dark, and proofs are what saves the requests.
+With both, `second-deaths` went from 7.79 to 7.61 s at p99.
+
 **One death misses its 7.7 s,** though its median fell by 0.15 s. With a death each second, 6 of about 1,400 slots had an heir that died too, and those take up nearly half of the slowest hundredth.
 A witnessed site is still throttled by its own claims, which is a matter of pace.
 
