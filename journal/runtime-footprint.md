@@ -42,7 +42,7 @@ With C2 an agent and its guard pass 120 MB, so it is off by default. `deploy/REA
 
 ## The S3 client
 
-The client is Netty, with only the SDK's signer and credential providers. The SDK's own client retries, and a create
+The client is Netty, with only the SDK's credential providers, and [at first](short-of-cpu.md#the-rules) its signer. The SDK's own client retries, and a create
 that is resent after a lost reply gets 412: the winner is told that it lost. The client's sockets share the protocol
 thread, so a beat never waits behind a customer's request.
 

@@ -1,6 +1,6 @@
 # K27: short of CPU, healthy boxes miss their beats (open)
 
-**Still holds in 0.6.1:** its test, below, fails as expected. The drill was not run again.
+**Narrowed in 0.7.0:** a shortage [no longer brings every box onto warden duty](../short-of-cpu.md). An idle agent still runs 13 tasks a second, so the test below fails as expected, and a start takes 4 s of CPU.
 
 **Found by.** The drill `site-loses-bucket`, seed 7363, on 8 cores that were 98% busy; see [isolation](../isolation.md).
 

@@ -6,6 +6,6 @@
 [The upgrade from 0.5.0](../costs-0.6.0.md#the-upgrade), which restarts every box at once, timed out (N19).
 
 **What is known.** N34 does not repeat on a machine that runs nothing else: [deaths, a pause, outages, a lost site and a lone survivor](../costs-0.6.1.md) kept every promise there.
-Those 600 boxes take nearly half of its 32 cores at rest, and over two minutes to start. So the machine explains much of N14 and N19. Whether retries add to it has not been traced.
+Those 600 boxes take nearly half of its 32 cores at rest, and over two minutes to start. So the machine explains much of N14 and N19. [Stand-ins added to it](../short-of-cpu.md).
 
 **Open.** It has no test of its own, since it takes a whole machine. The known issues list it with [K27](K27-boxes-short-of-cpu.md).
