@@ -199,27 +199,24 @@ public enum BoxFault implements Fault {
 
     private static void clone(FaultSchedule schedule, BoxMachine original) {
         var random = schedule.random;
-        BoxMachine copy;
-        if (random.chance(0.7)) {
-            copy = original.cloned();
-            // One that boots later is a snapshot that is restored.
-            schedule.later(
-                    random.chance(0.7) ? Duration.ZERO : random.seconds(0.1, 60),
-                    () -> copy.boot(schedule.faultLength(0.01, 10)));
-        } else {
-            copy = schedule.fleet.addTwin(original);
-            copy.copyDiskOf(original);
-        }
+        boolean isWhole = random.chance(0.7);
+        BoxMachine copy = isWhole ? original.cloned() : schedule.fleet.addTwin(original);
+        copy.copyDiskOf(original);
+        // One that takes long to boot is a snapshot that is restored.
+        Duration boot = !isWhole
+                ? Duration.ZERO
+                : random.nextBoolean() ? schedule.faultLength(0.01, 3) : schedule.faultLength(5, 60);
+        copy.boot(boot);
         switch (random.nextInt(4)) {
             case 0 -> original.uplink().cut(schedule.faultLength(2, 60));
             case 1 -> original.uplink().delayRequests("put beats/", random.seconds(1, 15), schedule.faultLength(2, 30));
             case 2 -> original.pause(schedule.faultLength(0.5, 30));
             default -> {}
         }
-        if (random.nextBoolean()) {
-            StoreFault.CLOCK_STEP.strike(schedule);
+        if (random.chance(0.7)) {
+            schedule.during(boot, () -> StoreFault.CLOCK_STEP.strike(schedule));
         }
-        schedule.later(schedule.faultLength(5, 200), random.nextBoolean() ? copy::powerOff : original::kill);
+        schedule.later(boot.plus(schedule.faultLength(5, 200)), random.nextBoolean() ? copy::powerOff : original::kill);
     }
 
     private static void crash(FaultSchedule schedule, Machine box) {
