@@ -43,18 +43,21 @@ All rows have routes that need no catalog (64ccde7d), and none has the later cha
 | But a box that replaces a serving one at the same address is untried | 15.5, 15.3 | 10,324, 9,870 | 6, 4 | 40%, 28% |
 | But an agent steps in for seals within its first lease | 12.0, 11.6 | 9,919, 9,325 | 16, 16 | 100%, 98% |
 | But members that fell silent before their warden started get standbys | 11.4, 11.6 | 8,669, 8,969 | 6, 6 | 94%, 100% |
+| But a successor is not named as its predecessor's heir | 11.4, 11.8 | 8,757, 9,076 | 6, 6 | 96%, 96% |
 | All, with agents that start as their kernels do | 17.0, 19.3 | 10,979, 10,659 | 30, 11 | 76%, 85% |
 | The same, with those standbys | 19.0, 17.8 | 10,193, 10,360 | 7, 4 | 70%, 57% |
 
 The rule on standbys gains no time with the demo app. It stays because without it the first three boxes to return stood by for 1,585 of 1,638 slots, and with containers they would start those early.
 
-REF
+With all 600 boxes it took **10.8 s** and 39,959 requests, with four wardens, and 92% of the slots came home; one seed. `PowerCutTest` bounds the time, the requests and the wardens. Without the changes its fifth takes 35.9 s.
+At a fifth, the edges' losing power too gave 11.6 s, and a tenth of the boxes' staying away 10.8 s.
 
 **What is left.** The throttle: a slot takes two requests and a box about eight, and a fifth of all are refused. A box with no hardware id, or a kernel that is under a lease old, waits for the rest of that lease. It could read its bindings meanwhile.
-With witnesses the lease is 20 s, and the same run took 20.0 s. Under `ride-out` no box seals its predecessor.
+With witnesses the lease is 20 s, and a fifth took 20.0 s. Under `ride-out` no box seals its predecessor.
 
 ## Wrong guesses
 
 - **No waiting agent is ever a warden.** Then the boxes that stay away are watched only after a first lease, and two of 20 s break the 45 s. So one agent still steps in for a late mark. Only stepping in for late *seals* waits, since nobody could make them yet.
-- **The successor is named as heir** (aa2ed919). With the demo app it changed nothing, since the hash goes by name. With 30 boxes of containers it brought 91% and 78% of the slots home, against 61% and 73%, and took 8.7 and 13.2 s against 8.6 and 9.9. Removed.
+- **The hash brings slots home by itself.** At a fifth of the size it did, and the rule that names the successor was nearly removed. At full size 76% and 73% came home without it, and with 30 boxes of containers 61% and 73%, against 91% and 78%.
+  Those took 8.6 and 9.9 s without it, and 8.7 and 13.2 with it, so it is kept for the images and volumes on each disk, and no time is claimed for it.
 - **A restarted warden keeps its rank,** and **the long dead do not count towards a rank.** Neither moved the first admission.

@@ -45,14 +45,15 @@ final class SlotReads {
     /**
      * What was known of a binding when a call began. Only that can belie its answer, which a later write may have overtaken.
      *
-     * @param reached a sequence that other boxes have seen
+     * @param reached a sequence that other nodes have seen
      */
     record Known(@Nullable SeenBinding seen, long reached) {
         static final Known NOTHING = new Known(null, 0);
 
         private @Nullable String beliedBy(Binding later) {
             return later.ownersSequence() < reached
-                    ? "from write %d, which another box had seen, to %d".formatted(reached, later.ownersSequence())
+                    ? "from write %d, which another box or an edge had seen, to %d"
+                            .formatted(reached, later.ownersSequence())
                     : seen == null ? null : seen.beliedBy(SeenBinding.of(later));
         }
     }
