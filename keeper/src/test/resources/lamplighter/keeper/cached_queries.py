@@ -7,6 +7,7 @@ from pathlib import Path
 
 
 def read_all() -> None:
+    """Read every page again, through each connection."""
     for connection in connections:
         connection.execute("pragma shrink_memory")
         assert connection.execute("select sum(length(text)) from rows where text like '0%'").fetchall() == [(300_000,)]

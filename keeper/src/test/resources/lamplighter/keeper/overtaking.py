@@ -1,6 +1,7 @@
 """Overwrites cached bytes once the keeper is paused, and prints what a reader with no lock sees meanwhile.
 
-The arguments are what the file begins with, the flags with which the reader opens it, and who opens it first. The writer opens it as SQLite does.
+The arguments are what the file begins with, the flags with which the reader opens it, and who opens it first.
+The writer opens it as SQLite does.
 """
 
 import os

@@ -198,8 +198,10 @@ class SnapshotsAndCollectionTest {
     }
 
     private void delete() {
-        yard.<Boolean>await(reply -> Tombstone.over(yard.store())
-                .thenCompose(stone -> stone.bury().thenCompose(_ -> stone.remove()))
-                .thenRun(() -> reply.accept(true)));
+        yard.<Boolean>await(reply -> {
+            var _ = Tombstone.over(yard.store())
+                    .thenCompose(stone -> stone.bury().thenCompose(_ -> stone.remove()))
+                    .thenRun(() -> reply.accept(true));
+        });
     }
 }
