@@ -70,4 +70,4 @@ An independent test found [more faults](hosting-with-volumes.md), in sweeps, mov
 - A killed import's objects stay until the next import, 1,024 more openings, or the app's deletion.
 - `volumes restore` needs the head and its list of objects. If either is lost, only a backup or an import helps.
 - A restore of the whole fleet uploads every volume while the fleet is stopped, even those that have not changed.
-- `export` and `import` have no call in the API, whose bodies are limited to 64 KiB.
+- `export` and `import` have no call in the API, whose bodies are limited to 64 KiB. Up to 10 GiB would also pass through the thread and the heap of an edge that carries visitors.

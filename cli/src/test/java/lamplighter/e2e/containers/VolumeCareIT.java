@@ -38,7 +38,11 @@ class VolumeCareIT {
                 "set",
                 "secret-key=" + cluster.ok("secrets", "keygen", key).strip());
         edge = cluster.edge("e");
-        box = cluster.box("a", "--app-runtime=runc", "--app-image-dir=" + layout, "--secret-key-file=" + key);
+        startBox();
+    }
+
+    private void startBox() {
+        box = cluster.box("a", "--app-runtime=runc", "--app-image-dir=" + layout, "--secret-key-file=" + dir.resolve("key"));
         cluster.awaitSettled(1);
     }
 
@@ -144,8 +148,29 @@ class VolumeCareIT {
         try (var objects = cluster.storedObjects()) {
             assertThat(objects.tags("volumes/" + id)).isNotEmpty();
             cluster.ok("apps", "delete", "neighbour");
-            assertThat(objects.tags("volumes/" + id)).doesNotContainKey("volumes/" + id + "/head");
+            assertThat(objects.tags("volumes/" + id)).containsOnlyKeys("volumes/" + id + "/head");
         }
+    }
+
+    @Test
+    void aBoxErasesWhatItHadCachedOfAnAppThatWasDeletedWhileItWasOff() throws InterruptedException {
+        create("gone");
+        add("gone", "note-private");
+        String id = cluster.json("volumes", "show", "gone").path("id").asText();
+        String findCache = "find . -path '*/volume-cache/%s/*'".formatted(id);
+        // A small volume lies wholly in its head.
+        try (var _ = new NoteWriters(edge, "gone.example").start()) {
+            await().atMost(Cluster.PATIENCE).until(() -> !cluster.sh(findCache).out().isEmpty());
+        }
+        assertThat(box.terminate()).isZero();
+        cluster.ok("apps", "delete", "gone");
+        String left = cluster.sh(findCache).out();
+
+        startBox();
+
+        assertThat(left).isNotEmpty();
+        await().atMost(Cluster.PATIENCE).until(() -> cluster.sh(findCache).out().isEmpty());
+        assertThat(cluster.json("volumes", "orphans").path("orphans")).isEmpty();
     }
 
     @Test
