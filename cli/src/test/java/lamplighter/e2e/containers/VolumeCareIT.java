@@ -42,7 +42,8 @@ class VolumeCareIT {
     }
 
     private void startBox() {
-        box = cluster.box("a", "--app-runtime=runc", "--app-image-dir=" + layout, "--secret-key-file=" + dir.resolve("key"));
+        box = cluster.box(
+                "a", "--app-runtime=runc", "--app-image-dir=" + layout, "--secret-key-file=" + dir.resolve("key"));
         cluster.awaitSettled(1);
     }
 
@@ -160,7 +161,8 @@ class VolumeCareIT {
         String findCache = "find . -path '*/volume-cache/%s/*'".formatted(id);
         // A small volume lies wholly in its head.
         try (var _ = new NoteWriters(edge, "gone.example").start()) {
-            await().atMost(Cluster.PATIENCE).until(() -> !cluster.sh(findCache).out().isEmpty());
+            await().atMost(Cluster.PATIENCE)
+                    .until(() -> !cluster.sh(findCache).out().isEmpty());
         }
         assertThat(box.terminate()).isZero();
         cluster.ok("apps", "delete", "gone");

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.AppId;
@@ -18,6 +20,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
 import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.app.VolumeKeys;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -285,7 +288,7 @@ final class DefinitionsHold extends Checker {
             }
             if (next.version() <= last.version()
                     || !(successors(app, bases, next.version()).contains(next.pinnedTo(null))
-                            || isRollback(app, next))) {
+                            || isRollback(app, bases, next))) {
                 throw broken(
                         "%s took %s from %s to %s, which nobody asked for".formatted(writer, app.name(), last, next));
             }
@@ -325,9 +328,15 @@ final class DefinitionsHold extends Checker {
         return List.copyOf(possible);
     }
 
-    private boolean isRollback(AppRow app, Definition next) {
+    /** A rollback takes an earlier version's keys, but leaves those of the volume as they are. */
+    private boolean isRollback(AppRow app, List<Definition> bases, Definition next) {
+        Predicate<String> ofVolume = Set.of(VolumeKeys.FOLDERS, VolumeKeys.SIZE, VolumeKeys.LAZY)::contains;
+        BiPredicate<Map<String, String>, Predicate<String>> agreesOn =
+                (keys, which) -> Maps.filterKeys(keys, which::test).equals(Maps.filterKeys(next.keys(), which::test));
+        boolean hasTheRightKeys = bases.stream().anyMatch(base -> agreesOn.test(base.keys(), ofVolume))
+                && everStored.stream().anyMatch(keys -> agreesOn.test(keys, ofVolume.negate()));
         return mayHaveServed(app, next)
-                && (everStored.contains(next.keys()) || history.soundSince() > 0)
+                && (hasTheRightKeys || history.soundSince() > 0)
                 && asked.getOrDefault(app.name(), List.of()).stream()
                         .anyMatch(command -> command.verb() == Verb.ROLLBACK);
     }
