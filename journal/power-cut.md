@@ -49,7 +49,7 @@ All rows have routes that need no catalog (64ccde7d), and none has the later cha
 
 The rule on standbys gains no time with the demo app. It stays because without it the first three boxes to return stood by for 1,585 of 1,638 slots, and with containers they would start those early.
 
-With all 600 boxes it took **10.8 s** and 39,959 requests, with four wardens, and 92% of the slots came home; one seed. `PowerCutTest` bounds the time, the requests and the wardens. Without the changes its fifth takes 35.9 s.
+With all 600 boxes two seeds took **10.8 and 11.2 s**, and 39,959 and 42,269 requests, with four wardens. The second had the later changes to claims. 92% and 65% of the slots came home; why so few is not traced. `PowerCutTest` bounds the time, the requests and the wardens. Without the changes its fifth takes 35.9 s.
 At a fifth, the edges' losing power too gave 11.6 s, and a tenth of the boxes' staying away 10.8 s.
 
 **What is left.** The throttle: a slot takes two requests and a box about eight, and a fifth of all are refused. A box with no hardware id, or a kernel that is under a lease old, waits for the rest of that lease. It could read its bindings meanwhile.
@@ -58,6 +58,6 @@ With witnesses the lease is 20 s, and a fifth took 20.0 s. Under `ride-out` no b
 ## Wrong guesses
 
 - **No waiting agent is ever a warden.** Then the boxes that stay away are watched only after a first lease, and two of 20 s break the 45 s. So one agent still steps in for a late mark. Only stepping in for late *seals* waits, since nobody could make them yet.
-- **The hash brings slots home by itself.** At a fifth of the size it did, and the rule that names the successor was nearly removed. At full size 76% and 73% came home without it, and with 30 boxes of containers 61% and 73%, against 91% and 78%.
+- **The hash brings slots home by itself.** With the demo app it mostly does: 76% and 73% at full size, without the rule that names the successor. With 30 boxes of containers it brought 61% and 73%, against 91% and 78%.
   Those took 8.6 and 9.9 s without it, and 8.7 and 13.2 with it, so it is kept for the images and volumes on each disk, and no time is claimed for it.
 - **A restarted warden keeps its rank,** and **the long dead do not count towards a rank.** Neither moved the first admission.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,12 +22,13 @@ class ReclaimIT {
     @Test
     void aBoxHandsOverAtTheNoticeAndStaysOutWhileThatStands() throws IOException {
         var preempted = new AtomicReference<>("FALSE");
-        HttpServer cloud = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write(preempted.get().getBytes(UTF_8));
-            }
-        });
+        HttpServer cloud =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write(preempted.get().getBytes(UTF_8));
+                    }
+                });
         cloud.start();
         String[] flags = {
             "--cloud=google",

@@ -34,18 +34,18 @@ public enum Cloud {
     },
 
     AZURE {
-        /** A reboot may be announced days ahead. This is enough for a drain. */
+        // A reboot may be announced days ahead. This is enough for a drain.
         private static final Duration SOON = Duration.ofMinutes(4);
 
         private record Events(@JsonProperty("Events") List<Event> events) {}
 
-        /** @param notBefore empty once it has begun */
+        // NotBefore is empty once it has begun.
         private record Event(
                 @JsonProperty("EventType") String type,
                 @JsonProperty("Resources") List<String> machines,
                 @JsonProperty("NotBefore") @Nullable String notBefore) {
 
-            /** A freeze takes a few seconds, which the lease outlasts. */
+            // A freeze takes a few seconds, which the lease outlasts.
             boolean isImminentAt(Instant now) {
                 return switch (type) {
                     case "Preempt" -> true;

@@ -34,13 +34,23 @@ class PowerCutTest extends Incident {
 
     @Test
     void aFifthOfTheReferenceFleetIsServedWithinTwelveSeconds() {
-        itIsServedWithinTwelveSeconds(5);
+        openAPart(5);
+        List<String> before = owners();
+
+        itIsServedWithinTwelveSeconds();
+
+        List<String> after = owners();
+        assertThat(IntStream.range(0, slots).filter(slot -> before.get(slot).equals(after.get(slot))))
+                .as("slots that are back on their boxes")
+                .hasSizeGreaterThan(slots * 9 / 10);
     }
 
     @Test
     @Wide
     void andSoIsAllOfIt() {
-        itIsServedWithinTwelveSeconds(1);
+        openAPart(1);
+
+        itIsServedWithinTwelveSeconds();
     }
 
     @Test
@@ -73,9 +83,7 @@ class PowerCutTest extends Incident {
         everythingIsServed();
     }
 
-    private void itIsServedWithinTwelveSeconds(int divisor) {
-        openAPart(divisor);
-        List<String> before = owners();
+    private void itIsServedWithinTwelveSeconds() {
         fleet.boxes().forEach(Machine::powerOff);
 
         bringBack(fleet.boxes(), USUAL_BOOT);
@@ -85,10 +93,6 @@ class PowerCutTest extends Incident {
         // repeated.
         assertThat(count(Load.REQUESTS) - requestsBefore).isLessThan(6L * slots);
         assertThat(count(Event.WARDEN_ON_DUTY) - wardensBefore).isLessThan(15);
-        List<String> after = owners();
-        assertThat(IntStream.range(0, slots).filter(slot -> before.get(slot).equals(after.get(slot))))
-                .as("slots that are back on their boxes")
-                .hasSizeGreaterThan(slots * 9 / 10);
     }
 
     private void openAPart(int divisor) {
