@@ -3,15 +3,18 @@
 Start `hub` on one machine, and `boxes` or `edge` on each of the others, all with the same AWS_SECRET_ACCESS_KEY.
 The hub runs the store and the drill. Every other machine sends it a datagram 40 times a second, which says what runs
 there. The last one to arrive marks the machine's death, so the list of faults writes itself. Nodes listen on
-ports from 3000 up, so use a private network.
+ports from 3000 up, so use a private network. testing/drill/README.md has the commands.
 """
 
 import argparse
 import hashlib
+import itertools
 import json
 import os
+import queue
 import random
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -19,15 +22,20 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import IO, Any
 
+from bench.bridge import Bridge
 from testing.drill.client import LAUNCHER, Fleet, FleetError, Node
 
-STORE_PORT, PULSE_PORT = 3000, 3001
+STORE_PORT, PULSE_PORT, REGISTRY_PORT, SERVICE_PORT = 3000, 3001, 3002, 3003
+# Only a registry on loopback may speak plain HTTP.
+REGISTRY_ON_BOX = f"127.0.0.1:{REGISTRY_PORT}"
+BOX_MIB, CUT_FOR_S = 3584, 10
 CERTIFICATE = "work/store.crt"
-PULSE_S, DEAD_AFTER_S, LONGEST_WAIT_S, MAX_SKEW_S = 0.025, 5, 600, 600
+PULSE_S, DEAD_AFTER_S, LONGEST_WAIT_S, MAX_SKEW_S = 0.025, 5, 1800, 600
 
 
 @dataclass(frozen=True)
@@ -37,6 +45,11 @@ class Machine:
     address: str
     role: str
     count: int
+
+    @property
+    def event(self) -> int:
+        """Event 0 pools the deaths of machines with one box, and event 1 all the others. The outages follow."""
+        return int(self.count > 1 or self.role != "box")
 
     def nodes(self) -> list[dict[str, str]]:
         """Each node's name and addresses."""
@@ -72,54 +85,160 @@ def wait_for(what: str, done: Callable[[], bool]) -> None:
     print(time.strftime("%T"), "got", what, flush=True)
 
 
-def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
-    """Starts this machine's nodes once the bucket is ready, and then sends its pulse for ever."""
-    machine = Machine(args.address, args.role, args.count)
-    hub = socket.socket(type=socket.SOCK_DGRAM)
-    hub.connect((args.hub, PULSE_PORT))
-    hub.settimeout(0.5)
+def ask(hub: str, question: str) -> bytes:
+    """Waits until the hub has the answer."""
+    answers: list[bytes] = []
+    with socket.socket(type=socket.SOCK_DGRAM) as line:
+        line.connect((hub, PULSE_PORT))
+        line.settimeout(0.5)
 
-    def bucket_is_ready() -> bool:
+        def answered() -> bool:
+            with suppress(OSError):
+                line.send(json.dumps({"question": question}).encode())
+                answers.append(line.recv(4096))
+            return bool(answers)
+
+        wait_for(question, answered)
+    return answers[0]
+
+
+def send_pulses(hub: str, pulse: dict[str, Any]) -> None:
+    """Sends it as it then is, for ever."""
+    line = socket.socket(type=socket.SOCK_DGRAM)
+    line.connect((hub, PULSE_PORT))
+    while True:
         with suppress(OSError):
-            hub.send(b"")
-            (args.out / CERTIFICATE).write_bytes(hub.recv(4096))
-            return True
-        return False
+            line.send(json.dumps(pulse).encode())
+        time.sleep(PULSE_S)
+
+
+def meter(fleet: Fleet, pulse: dict[str, Any]) -> None:
+    """Keeps the pulse's account of a container box's memory and CPU fresh."""
+    while True:
+        pulse["loads"] = fleet.ask("loads").result()
+        time.sleep(1)
+
+
+def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
+    """Starts this machine's nodes once the bucket is ready, sends its pulse for ever, and makes its power cuts."""
+    machine = Machine(args.address, args.role, args.count)
+    skews_s = {node["name"]: random.randint(-MAX_SKEW_S, MAX_SKEW_S) for node in machine.nodes()}
 
     def plan(number: int, name: str) -> Node:
         apps = args.app_command and {"command": str(args.app_command), "number": number, "boxes": args.count}
         flags = ["--demo-app"] if args.role == "box" and not apps else []
-        if args.app_image:
-            flags = ["--app-runtime=runc", f"--app-image={args.app_image}"]
-        skew_s = random.randint(-MAX_SKEW_S, MAX_SKEW_S)
-        return Node(fleet, args.role, name, flags, pool=args.pool, skew_s=skew_s, apps=apps)
+        if args.containers:
+            flags = [f"--app-allow={args.hub}:{SERVICE_PORT}"]
+        return Node(fleet, args.role, name, flags, pool=args.pool, skew_s=skews_s[name], apps=apps)
 
     def start(node: Node) -> None:
         node.launch(args.launcher)
         node.answering().result()
 
-    nodes = [plan(number, node["name"]) for number, node in enumerate(machine.nodes())]
-    wait_for("the bucket", bucket_is_ready)
-    # A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep.
-    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) * 3 // 4)) as pool:
-        list(pool.map(start, nodes))
-    pulse = json.dumps(asdict(machine)).encode()
-    while True:
-        with suppress(OSError):
-            hub.send(pulse)
-        time.sleep(PULSE_S)
+    def power_off(node: Node) -> None:
+        node.kill("all")
+        node.exiting().result()
+        if not args.keep_disks:
+            node.wipe()
+
+    nodes = [plan(number, name) for number, name in enumerate(skews_s)]
+    (args.out / CERTIFICATE).write_bytes(ask(args.hub, "the bucket"))
+    # The hub takes a machine's nodes for running while `up` holds.
+    pulse: dict[str, Any] = {"machine": asdict(machine), "skews_s": skews_s, "up": True, "loads": None}
+    with closing(bridge_to_hub(args, fleet, nodes[0])) if args.containers else nullcontext() as bridge:
+        # A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep.
+        with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) * 3 // 4)) as pool:
+            list(pool.map(start, nodes))
+        if args.containers:
+            threading.Thread(target=meter, args=(fleet, pulse), daemon=True).start()
+        threading.Thread(target=send_pulses, args=(args.hub, pulse), daemon=True).start()
+        for at_s in args.power_cut:
+            at = float(ask(args.hub, "time 0")) + at_s
+            time.sleep(max(0, at - time.time()))
+            with ThreadPoolExecutor(len(nodes)) as pool:
+                with bridge.silent() if bridge else nullcontext():
+                    pulse["up"] = False
+                    list(pool.map(power_off, nodes))
+                    time.sleep(max(0, at + CUT_FOR_S - time.time()))
+                list(pool.map(start, nodes))
+            pulse["up"] = True
+        threading.Event().wait()
 
 
-def listen(address: str, certificate: bytes, last_heard: dict[Machine, float]) -> None:
-    """Gives members the store's certificate, which says that the bucket is ready, and notes each one's latest pulse."""
-    members = socket.socket(type=socket.SOCK_DGRAM)
-    members.bind((address, PULSE_PORT))
-    while True:
-        pulse, sender = members.recvfrom(1024)
-        if pulse:
-            last_heard[Machine(**json.loads(pulse))] = time.time()
-        else:
-            members.sendto(certificate, sender)
+def bridge_to_hub(args: argparse.Namespace, fleet: Fleet, box: Node) -> Bridge:
+    """The box sees the store, the registry and the apps' server, and others see its two ports."""
+    outward = {address: address for address in (f"{args.hub}:{STORE_PORT}", f"{args.hub}:{SERVICE_PORT}")}
+    outward[REGISTRY_ON_BOX] = f"{args.hub}:{REGISTRY_PORT}"
+    return Bridge(fleet.network(), [str(box.listen), str(box.admin)], outward, args.out / "haproxy.cfg")
+
+
+class Members:
+    """Answers the other machines' questions, and turns their pulses into notes for the drill."""
+
+    def __init__(self, address: str, probe_one_in: int) -> None:
+        """Starts to listen."""
+        self.answers: dict[str, bytes] = {}
+        self.last_heard: dict[Machine, float] = {}
+        self.pulses: dict[Machine, dict[str, Any]] = {}
+        self.notes: queue.SimpleQueue[dict[str, object]] = queue.SimpleQueue()
+        self._probe_one_in = probe_one_in
+        self._fault_ids = itertools.count()
+        self._faults: dict[str, int] = {}
+        threading.Thread(target=self._listen, args=(address,), daemon=True).start()
+
+    def nodes(self, role: str) -> list[dict[str, str]]:
+        """Those that have been heard from."""
+        return [node for machine in list(self.pulses) if machine.role == role for node in machine.nodes()]
+
+    def tell(self, drill: IO[bytes]) -> None:
+        """Gives the drill each note, until it has ended."""
+        skews = {name: 1000 * s for pulse in self.pulses.values() for name, s in pulse["skews_s"].items()}
+        self.notes.put({"note": "clocks", "skews_ms": skews})
+        with suppress(OSError, ValueError):
+            while True:
+                drill.write(json.dumps(self.notes.get()).encode() + b"\n")
+                drill.flush()
+
+    def meter(self) -> None:
+        """Notes the container boxes' loads each second."""
+        while loads := [pulse["loads"] for pulse in self.pulses.values() if pulse["loads"]]:
+            boxes = {name: load for some in loads for name, load in some["boxes"].items()}
+            kills = sum(some["kills"] for some in loads)
+            self.notes.put({"note": "box_loads", "at": int(time.time() * 1e6), "boxes": boxes, "kills": kills})
+            time.sleep(1)
+
+    def _listen(self, address: str) -> None:
+        line = socket.socket(type=socket.SOCK_DGRAM)
+        line.bind((address, PULSE_PORT))
+        while True:
+            datagram, sender = line.recvfrom(65_535)
+            message = json.loads(datagram)
+            if "machine" in message:
+                self._heard(Machine(**message["machine"]), message)
+            elif answer := self.answers.get(message["question"]):
+                line.sendto(answer, sender)
+
+    def _heard(self, machine: Machine, pulse: dict[str, Any]) -> None:
+        """A power cut counts from the last pulse before it."""
+        if pulse["up"] != self.pulses.get(machine, pulse)["up"]:
+            for name in pulse["skews_s"]:
+                if pulse["up"]:
+                    self.notes.put({"note": "lifted", "id": self._faults.pop(name), "at": int(time.time() * 1e6)})
+                else:
+                    self._faults[name] = next(self._fault_ids)
+                    self.notes.put(
+                        {
+                            "note": "fault",
+                            "id": self._faults[name],
+                            "event": machine.event,
+                            "at": int(self.last_heard[machine] * 1e6),
+                            "action": "power_off",
+                            "role": machine.role,
+                            "node": name,
+                            "probe_one_in": self._probe_one_in,
+                        }
+                    )
+        self.pulses[machine], self.last_heard[machine] = pulse, time.time()
 
 
 def suffer(store: Node, outages: list[Outage], time_0: float, faults: list[dict[str, object]]) -> None:
@@ -139,20 +258,34 @@ def suffer(store: Node, outages: list[Outage], time_0: float, faults: list[dict[
         faults.append({"event": event, "do": "store_restart", **span})
 
 
-def record(out: Path, environment: dict[str, str], store: Node, outages: list[Outage]) -> list[dict[str, object]]:
-    """Runs the drill, and times the outages from its time 0. Returns them as faults."""
+def record(args: argparse.Namespace, fleet: Fleet, store: Node, members: Members) -> list[dict[str, object]]:
+    """Runs the drill, and times the outages and power cuts from its time 0. Returns the outages as faults."""
     faults: list[dict[str, object]] = []
-    command = list(map(str, (LAUNCHER, "drill", "--attach", out / "attach.json", "--out", out / "record")))
-    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as drill:
+    command = list(map(str, (LAUNCHER, "drill", "--attach", args.out / "attach.json", "--out", args.out / "record")))
+    pipe = subprocess.PIPE
+    with subprocess.Popen(
+        command, 0, env=fleet.environment(), stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT
+    ) as drill:
+        threading.Thread(target=members.tell, args=(drill.stdin,), daemon=True).start()
         for line in map(bytes.decode, drill.stdout or ()):
             print(line, end="", flush=True)
-            if time_0 := re.search(r"time 0 is at (\d+) ms", line):
-                threading.Thread(
-                    target=suffer, args=(store, outages, int(time_0[1]) / 1000, faults), daemon=True
-                ).start()
+            if found := re.search(r"time 0 is at (\d+) ms", line):
+                time_0 = int(found[1]) / 1000
+                members.answers["time 0"] = str(time_0).encode()
+                threading.Thread(target=members.meter, daemon=True).start()
+                threading.Thread(target=suffer, args=(store, args.outage, time_0, faults), daemon=True).start()
     if drill.returncode:
         sys.exit("the drill failed")
     return faults
+
+
+def build_images(args: argparse.Namespace, fleet: Fleet, apps: list[str]) -> None:
+    """Starts the registry and the apps' server, pushes the images, and names them as the boxes will see them."""
+    images = args.out / "images"
+    options = [*fleet.ask("services").result(), f"--largest-volume-mib={args.largest_volume_mib}"]
+    subprocess.run([LAUNCHER.parents[1] / "testing/fleet/images", *options, images, *apps], check=True)
+    pushed = (images / "definitions.json").read_text()
+    (args.out / "definitions.json").write_text(pushed.replace(f"{args.hub}:{REGISTRY_PORT}", REGISTRY_ON_BOX))
 
 
 def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
@@ -162,21 +295,22 @@ def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
     def succeeds(*command: object, output: int | None = None) -> bool:
         return subprocess.run(list(map(str, command)), env=environment, stdout=output, check=False).returncode == 0
 
-    store = Node(fleet, "store", "store", ["--profile=reference", f"--audit-log={audit_log}"])
+    store = Node(
+        fleet, "store", "store", ["--profile=reference", f"--max-rps={args.max_rps}", f"--audit-log={audit_log}"]
+    )
     store.launch()
     store.answering().result()
     wait_for("the bucket", lambda: succeeds(args.launcher, "init"))
     if args.set and not succeeds(args.launcher, "cluster", "set", *args.set):
         sys.exit("the settings were refused")
 
-    last_heard: dict[Machine, float] = {}
-    threading.Thread(target=listen, args=(args.hub, (out / CERTIFICATE).read_bytes(), last_heard), daemon=True).start()
-
-    def nodes(role: str) -> list[dict[str, str]]:
-        return [node for machine in list(last_heard) if machine.role == role for node in machine.nodes()]
-
-    wait_for("every node", lambda: len(nodes("box")) >= args.boxes and len(nodes("edge")) >= args.edges)
+    members = Members(args.hub, args.probe_one_in)
+    members.answers["the bucket"] = (out / CERTIFICATE).read_bytes()
     hostnames = [f"app-{number}.drill.test" for number in range(args.hostnames)]
+    if args.containers:
+        build_images(args, fleet, hostnames)
+    nodes = members.nodes
+    wait_for("every node", lambda: len(nodes("box")) >= args.boxes and len(nodes("edge")) >= args.edges)
     (out / "all.txt").write_text("\n".join(hostnames))
     (out / "asked.txt").write_text("\n".join(hostnames[: args.asked]))
     began = time.monotonic()
@@ -198,20 +332,24 @@ def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
         "probe_one_in": args.probe_one_in,
         "traffic": {"rps": args.rps, "zipf": args.zipf, "write_share": 0.02, **long_requests},
         "duration_s": args.duration,
+        "settings": dict(setting.split("=", 1) for setting in args.set),
+        "definitions": "definitions.json" if args.containers else None,
+        "notes_on_input": True,
     }
     (out / "attach.json").write_text(json.dumps(attachment))
-    outages = record(out, environment, store, args.outage)
+    outages = record(args, fleet, store, members)
+    if args.containers:
+        shutil.copy(out / "images/profiles.json", out / "record")
 
-    # Event 0 pools the deaths of machines with one box, and event 1 all the others. The outages follow.
     faults = [
         {
-            "event": int(machine.count > 1 or machine.role != "box"),
+            "event": machine.event,
             "at_ms": int(at * 1000),
             "do": "power_off",
             "role": machine.role,
             "nodes": [node["name"] for node in machine.nodes()],
         }
-        for machine, at in list(last_heard.items())
+        for machine, at in list(members.last_heard.items())
         if at < time.time() - DEAD_AFTER_S
     ]
     (out / "record" / "faults.json").write_text(json.dumps({"faults": [*faults, *outages]}))
@@ -232,12 +370,23 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.machines", description=__doc__)
     roles = parser.add_subparsers(required=True)
     edge = roles.add_parser("edge", parents=[member])
-    edge.set_defaults(run=run_member, role="edge", count=1, app_command=None, app_image=None)
+    edge.set_defaults(run=run_member, role="edge", count=1, app_command=None, containers=False, power_cut=[])
     boxes = roles.add_parser("boxes", parents=[member])
     boxes.set_defaults(run=run_member, role="box")
     boxes.add_argument("--count", required=True, type=int)
     boxes.add_argument("--app-command", type=Path, help="real apps; set LAMPLIGHTER_APP_PREPARE too, if any")
-    boxes.add_argument("--app-image", help="runs every app as a container of this image, which answers as the demo app")
+    boxes.add_argument(
+        "--containers", action="store_true", help="is a box of the container fleet; needs root and HAProxy"
+    )
+    boxes.add_argument(
+        "--power-cut",
+        action="append",
+        default=[],
+        type=float,
+        metavar="AT",
+        help=f"kills its boxes AT seconds after time 0, and starts empty ones {CUT_FOR_S} s later; repeat it in order",
+    )
+    boxes.add_argument("--keep-disks", action="store_true", help="after a power cut, the boxes have their disks")
     hub = roles.add_parser("hub", parents=[common])
     hub.set_defaults(run=run_hub, address=None)
     for name in ("boxes", "edges", "hostnames", "duration"):
@@ -248,7 +397,12 @@ def parse_arguments() -> argparse.Namespace:
     hub.add_argument("--zipf", type=float, default=1.1)
     hub.add_argument("--long-requests", type=int, default=0, help="open polls, streams and WebSockets, of each")
     hub.add_argument("--seed", type=int, default=1)
-    hub.add_argument("--set", action="append", metavar="KEY=VALUE")
+    hub.add_argument("--max-rps", type=int, default=3000, help="the store's throttle")
+    hub.add_argument(
+        "--containers", action="store_true", help="runs the apps of the container fleet, and their registry"
+    )
+    hub.add_argument("--largest-volume-mib", type=int, default=1024)
+    hub.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     hub.add_argument(
         "--outage",
         action="append",
@@ -269,8 +423,10 @@ def main() -> None:
     args.out.mkdir(parents=True)
     flags = [f"--address={args.address or args.hub}"]
     flags += [f"--store=http://{args.hub}:{STORE_PORT}"] if args.address else []
+    isolated = bool(args.address and args.containers)
+    flags += [f"--box-mib={BOX_MIB}"] * isolated
     try:
-        with closing(Fleet(args.out, secret, flags)) as fleet:
+        with closing(Fleet(args.out, secret, flags, isolated=isolated)) as fleet:
             args.run(args, fleet)
     except FleetError as error:
         sys.exit(str(error))

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "lamplighter"
+ISOLATED = str(LAUNCHER.parents[1] / "testing/isolated")
 # Which of a machine's processes. An edge or the store counts as an agent.
 Part = Literal["agent", "guard", "agent_and_guard", "all"]
 
@@ -21,8 +22,7 @@ def isolate() -> None:
     """Starts this script again in a network namespace of its own, as boxes with containers need."""
     if os.environ.get("TEST_NETWORK") != str(Path("/proc/self/ns/net").readlink()):
         subprocess.run([LAUNCHER, "--version"], check=True, stdout=subprocess.DEVNULL)  # A build may need the network.
-        isolated = str(LAUNCHER.parents[1] / "testing/isolated")
-        os.execv(isolated, [isolated, sys.executable, *sys.orig_argv[1:]])
+        os.execv(ISOLATED, [ISOLATED, sys.executable, *sys.orig_argv[1:]])
 
 
 class FleetError(Exception):
@@ -50,12 +50,17 @@ class Fleet:
         flags: Sequence[str] = (),
         environment: dict[str, str] | None = None,
         on_put: Callable[[str, str, float], None] = lambda _key, _etag, _at: None,
+        *,
+        isolated: bool = False,
     ) -> None:
-        """Nodes inherit `environment`. `on_put` hears of each put that the store acknowledges through a relay."""
+        """Nodes inherit `environment`. `on_put` hears of each put that the store acknowledges through a relay.
+
+        If it is `isolated`, the nodes get a network namespace of their own, and the script stays outside.
+        """
         inherited = os.environ if environment is None else environment
         self._inherited = {name: value for name, value in inherited.items() if not name.startswith("AWS_")}
         self._process = subprocess.Popen(
-            [str(LAUNCHER), "fleet", f"--out={out}", *flags],
+            [*[ISOLATED] * isolated, str(LAUNCHER), "fleet", f"--out={out}", *flags],
             env=self._inherited | {"AWS_SECRET_ACCESS_KEY": secret},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
@@ -71,6 +76,11 @@ class Fleet:
     def environment(self, relay: str | None = None) -> dict[str, str]:
         """Returns variables that lead commands to this fleet's store and to no other, through a new relay if named."""
         return self._inherited | dict(self.ask("environment", relay=relay).result())
+
+    def network(self) -> Path:
+        """Names the nodes' network namespace."""
+        self.environment()  # Once it answers, it has left ours.
+        return Path(f"/proc/{self._process.pid}/ns/net")
 
     def ask(self, do: str, **fields: object) -> Future[Any]:
         """Sends one request. Requests are carried out side by side."""

@@ -113,12 +113,18 @@ def _step(step: str, *groups: list[Orphan]) -> str:
     return f"{step} {medians}" if times[0] else ""
 
 
+def _disks(sizes: Path) -> list[str]:
+    """A fleet on separate machines leaves no sizes."""
+    if not sizes.exists():
+        return []
+    mib_in = {folder.rstrip("/"): int(mib) for mib, folder in map(str.split, sizes.read_text().splitlines())}
+    disks = [mib for folder, mib in mib_in.items() if folder[-1].isdigit()]
+    return [f"disk MiB {statistics.mean(disks):.0f} (most {max(disks)}, store {mib_in['store']})"]
+
+
 def _conditions(record: Path, report: dict[str, Any]) -> str:
     containers, failed = report["containers"], report["failed"]["bystanders"]
     boxes = containers["busiest_over_mean"]
-    sizes = (line.split() for line in (record / "disks.tsv").read_text().splitlines())
-    mib_in = {folder.rstrip("/"): int(mib) for mib, folder in sizes}
-    disks = [mib for folder, mib in mib_in.items() if folder[-1].isdigit()]
     broken = [name for name, check in report["checks"].items() if check["broken"]]
     parts = [
         f"{record.name} seed {report['seed']}: {'FAIL ' + ' '.join(broken) if broken else 'PASS'}",
@@ -131,8 +137,8 @@ def _conditions(record: Path, report: dict[str, Any]) -> str:
         f"box memory {containers['memory_share_at_start']:.0%} (most {containers['fullest_box_share']:.0%})",
         f"kills {containers['memory_kills']}",
         "cores " + " then ".join(f"{sample.get('mean_cores', 0):.2f}" for sample in boxes.values()),
-        f"disk MiB {statistics.mean(disks):.0f} (most {max(disks)})",
-        f"bucket {report['bucket_rps']['steady']}/s and {mib_in['store']} MiB",
+        f"bucket {report['bucket_rps']['steady']}/s",
+        *_disks(record / "disks.tsv"),
         f"machine {report['machine']['mean_load']:.0%} (saturated {report['machine']['saturated_s']} s)",
         *(f"{one['of']} grew in {one['grew']}/{one['processes']}" for one in report["growth"] if one["grew"]),
     ]

@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import lamplighter.drill.fleet.ContainerBoxes;
+import lamplighter.drill.fleet.Definitions;
 import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.record.RecordDir;
@@ -149,8 +150,10 @@ public final class DrillCommand implements Callable<Integer> {
         Attachment fleet = Attachment.read(file);
         List<String> hostnames = fleet.readHostnames(file);
         Path auditLog = fleet.auditLog() == null ? null : file.resolveSibling(fleet.auditLog());
+        Definitions definitions =
+                fleet.definitions() == null ? null : Definitions.read(file.resolveSibling(fleet.definitions()));
         dir.prepare();
-        new AttachedDrill(fleet, hostnames, auditLog, dir, err).run();
+        new AttachedDrill(fleet, hostnames, auditLog, definitions, dir, err).run();
         spec.commandLine()
                 .getOut()
                 .println("Recorded. Next: lamplighter check " + out + " --audit-log FILE --faults FILE");

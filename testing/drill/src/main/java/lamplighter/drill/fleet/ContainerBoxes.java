@@ -1,6 +1,5 @@
 package lamplighter.drill.fleet;
 
-import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +11,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lamplighter.drill.record.Json;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.BadInput;
@@ -71,8 +69,8 @@ public final class ContainerBoxes implements AutoCloseable {
     }
 
     /** Each app's keys, once its image has been built. */
-    public Map<String, Map<String, String>> definitions() throws IOException {
-        return Json.MAPPER.readValue(images.resolve("definitions.json").toFile(), new TypeReference<>() {});
+    public Definitions definitions() throws IOException {
+        return Definitions.read(images.resolve("definitions.json"));
     }
 
     public void freezeRegistry() {

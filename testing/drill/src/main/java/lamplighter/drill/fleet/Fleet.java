@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fleet implements AutoCloseable {
     static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
+    /** Containers cannot reach loopback's own addresses. This one is for examples, and exists only in the test's network. */
+    private static final String SERVER_IP = "192.0.2.1";
+
     private final Addresses addresses;
     private final InetSocketAddress store;
     private final String secretKey;
@@ -122,8 +125,17 @@ public final class Fleet implements AutoCloseable {
                 : http.call(request).ok());
     }
 
+    /** For boxes on this machine. */
     Services startServices() throws IOException, InterruptedException {
-        return new Services(launcher, addresses.next().listen(), dir.work());
+        TestNetwork.require();
+        launcher.run(List.of("ip", "address", "replace", SERVER_IP + "/32", "dev", "lo"));
+        return new Services(launcher, addresses.next().listen(), new InetSocketAddress(SERVER_IP, 0), dir.work());
+    }
+
+    /** For boxes on other machines. They take the next two ports. */
+    Services startSharedServices() throws IOException, InterruptedException {
+        Addresses.Host host = addresses.next();
+        return new Services(launcher, host.listen(), host.admin(), dir.work());
     }
 
     /** Runs a command to its end. */

@@ -55,11 +55,17 @@ public final class FleetCommand implements Callable<Integer> {
             description = "The store, if it runs on another machine. Put its certificate in DIR/work/store.crt.")
     private @Nullable URI store;
 
+    @Option(names = "--box-mib", paramLabel = "N", description = "Boxes run containers, on one core and this memory.")
+    private int boxMib;
+
+    private @Nullable ContainerBoxes containers;
+    private volatile @Nullable Services services;
+
     /** What ends each fault in force, by the id of the request that made it. */
     private final Map<Long, Runnable> undoing = new ConcurrentHashMap<>();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         var requests = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         try (var fleet = new Fleet(
                 address == null ? Addresses.onLoopback() : Addresses.at(address),
@@ -68,9 +74,20 @@ public final class FleetCommand implements Callable<Integer> {
                 new RecordDir(out.toAbsolutePath()),
                 _ -> {},
                 put -> print(Map.of("put", put)))) {
+            if (boxMib > 0) {
+                var held = new Scenario.Containers(out, List.of(), /* registry= */ false, null, boxMib, 0);
+                containers = new ContainerBoxes(held, fleet, new RecordDir(out).work());
+            }
             for (String line = requests.readLine(); line != null; line = requests.readLine()) {
                 JsonNode request = Json.MAPPER.readTree(line);
                 Thread.startVirtualThread(() -> answer(fleet, request));
+            }
+        } finally {
+            if (services != null) {
+                services.close();
+            }
+            if (containers != null) {
+                containers.close();
             }
         }
         return 0;
@@ -103,6 +120,14 @@ public final class FleetCommand implements Callable<Integer> {
                         "data",
                         node.data().toString());
             }
+            case "services" -> {
+                Services started = fleet.startSharedServices();
+                services = started;
+                return started.addresses();
+            }
+            case "loads" -> {
+                return requireNonNull(containers, "no --box-mib").loads();
+            }
             case "pids" -> {
                 return machine(fleet, request).processes(part(request), ProcessTree.scan()).stream()
                         .map(ProcessHandle::pid)
@@ -111,8 +136,12 @@ public final class FleetCommand implements Callable<Integer> {
             case "await_exit" -> {
                 return machine(fleet, request).onExit().join();
             }
-            case "launch" ->
-                machine(fleet, request).launch(List.of(request.path("program").asText()), Map.of());
+            case "launch" -> {
+                Machine machine = machine(fleet, request);
+                var words = new ArrayList<String>(containers == null ? List.of() : containers.prefixOf(machine.name()));
+                words.add(request.path("program").asText());
+                machine.launch(words, Map.of());
+            }
             case "await" ->
                 fleet.await(machine(fleet, request), request.path("path").asText());
             case "wipe" -> machine(fleet, request).wipeDisk();
@@ -154,6 +183,9 @@ public final class FleetCommand implements Callable<Integer> {
     private NodeSpec spec(JsonNode request) throws IOException {
         String label = request.path("node").asText();
         var flags = new ArrayList<>(texts(request.path("flags")));
+        if (containers != null) {
+            flags.addAll(containers.add(label));
+        }
         if (request.hasNonNull("apps")) {
             JsonNode apps = request.path("apps");
             flags.addAll(RealApps.flags(

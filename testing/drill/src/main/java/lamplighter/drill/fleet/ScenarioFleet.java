@@ -11,16 +11,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.drill.fleet.NodeSpec.Link;
-import lamplighter.drill.observe.Http;
 import lamplighter.drill.observe.StoreMeter;
-import lamplighter.drill.record.Json;
 import lamplighter.drill.record.Note;
 import lamplighter.drill.record.RecordDir;
 import lamplighter.drill.record.Recorder;
-import lamplighter.drill.record.Time;
 import lamplighter.drill.scenario.Action;
 import lamplighter.drill.scenario.Role;
 import lamplighter.drill.scenario.Scenario;
@@ -28,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The fleet that a scenario describes, and its operator. */
 public final class ScenarioFleet implements AutoCloseable {
-    private static final int DEFINED_AT_ONCE = 60;
-
     private final Scenario scenario;
     private final Path ownProgram;
     private final Path program;
@@ -161,36 +155,9 @@ public final class ScenarioFleet implements AutoCloseable {
         Machine edge = fleet.machines(Role.EDGE).getFirst();
         edge.launch(List.of(program.toString()), Map.of("LAMPLIGHTER_ADMIN_TOKEN", secretKey));
         fleet.await(edge, "/readyz");
-        try (var http = new Http("definitions", 60 * Time.SECOND, DEFINED_AT_ONCE)) {
-            var all = List.copyOf(containers.definitions().entrySet());
-            for (int from = 0; from < all.size(); from += DEFINED_AT_ONCE) {
-                all.subList(from, Math.min(all.size(), from + DEFINED_AT_ONCE)).stream()
-                        .map(app -> define(http, edge, app.getKey(), app.getValue()))
-                        .toList()
-                        .stream()
-                        .map(CompletableFuture::join)
-                        .filter(reply -> !reply.ok())
-                        .findFirst()
-                        .ifPresent(reply -> {
-                            throw new DrillFailure("a definition was refused: " + reply);
-                        });
-            }
-        }
+        containers.definitions().send(edge.nodes().getFirst().admin(), secretKey);
         edge.kill(Machine.Part.ALL);
         edge.awaitExit();
-    }
-
-    private CompletableFuture<Http.Reply> define(Http http, Machine edge, String app, Map<String, String> keys) {
-        var reply = new CompletableFuture<Http.Reply>();
-        http.send(
-                new Http.Request(
-                        edge.nodes().getFirst().admin(),
-                        "PATCH",
-                        "/v1/apps/" + app,
-                        Map.of("Content-Type", "application/json", "Authorization", "Bearer " + secretKey),
-                        Json.MAPPER.valueToTree(keys).toString()),
-                reply::complete);
-        return reply;
     }
 
     /** Stops what the machine has started since it was first frozen. Fails if any container has escaped. */

@@ -12,17 +12,14 @@ import lamplighter.drill.record.Time;
 
 /** What a container fleet needs from outside: a real registry, and a server that its apps can call. */
 final class Services implements AutoCloseable {
-    /** Containers cannot reach loopback's own addresses. This one is for examples, and exists only in the test's network. */
-    private static final String SERVER_IP = "192.0.2.1";
-
     private static final long LONGEST_START = 60 * Time.SECOND;
 
     private final InetSocketAddress registryAddress;
     private final Process registry;
     private final HttpServer server;
 
-    Services(Launcher launcher, InetSocketAddress registryAddress, Path work) throws IOException, InterruptedException {
-        TestNetwork.require();
+    Services(Launcher launcher, InetSocketAddress registryAddress, InetSocketAddress serverAddress, Path work)
+            throws IOException, InterruptedException {
         this.registryAddress = registryAddress;
         Path config = Files.writeString(
                 work.resolve("registry.yml"), """
@@ -41,8 +38,7 @@ final class Services implements AutoCloseable {
                 Time.sleep(25 * Time.MILLISECOND);
             }
         }
-        launcher.run(List.of("ip", "address", "replace", SERVER_IP + "/32", "dev", "lo"));
-        server = HttpServer.create(new InetSocketAddress(SERVER_IP, 0), 0, "/", exchange -> {
+        server = HttpServer.create(serverAddress, 0, "/", exchange -> {
             exchange.sendResponseHeaders(200, -1);
             exchange.close();
         });

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import lamplighter.drill.fleet.Definitions;
 import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.observe.AuditTail;
 import lamplighter.drill.observe.Observer;
@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends traffic to a fleet that someone else starts and faults, and records what it sees. It speaks only HTTP. */
 public record AttachedDrill(
-        Attachment fleet, List<String> hostnames, @Nullable Path auditLog, RecordDir dir, PrintWriter progressOut) {
+        Attachment fleet,
+        List<String> hostnames,
+        @Nullable Path auditLog,
+        @Nullable Definitions definitions,
+        RecordDir dir,
+        PrintWriter progressOut) {
     private static final long LONGEST_WAIT = 120 * Time.SECOND;
 
     public void run() throws IOException, InterruptedException {
@@ -45,6 +50,12 @@ public record AttachedDrill(
                 if (auditLog != null) {
                     tasks.start(() -> new AuditTail(observer).follow(auditLog));
                 }
+                if (fleet.notesOnInput()) {
+                    tasks.start(() -> new ToldNotes(observer, recorder).follow(System.in));
+                }
+                if (definitions != null) {
+                    definitions.send(fleet.edges().getFirst().admin(), fleet.adminToken());
+                }
                 progress.say("looking up %,d hostnames".formatted(hostnames.size()));
                 List<String> unbound = observer.awaitBound(hostnames, Time.now() + LONGEST_WAIT);
                 if (!unbound.isEmpty()) {
@@ -53,6 +64,17 @@ public record AttachedDrill(
                 }
                 if (auditLog == null) {
                     tasks.start(victimDetector::followMoves);
+                }
+                ContainerSteps containerSteps = definitions == null
+                        ? null
+                        : new ContainerSteps(
+                                observer,
+                                recorder,
+                                progress,
+                                definitions,
+                                fleet.boxes().size());
+                if (containerSteps != null) {
+                    containerSteps.beforeWarmUp();
                 }
                 observer.warmUp();
                 long start = Time.now() + Observer.LEAD_IN;
@@ -65,9 +87,15 @@ public record AttachedDrill(
                     tasks.every(Time.SECOND, storeMeter::read);
                     tasks.every(Time.SECOND, observer::meterMachine);
                     tasks.every(Observer.USAGE_PERIOD, observer::meterNodes);
-                    victimDetector.patrol();
+                    // The detector's probes end at a read, so a fleet of containers must be told its faults.
+                    if (containerSteps == null) {
+                        victimDetector.patrol();
+                    }
                 });
                 observer.run(start, start + Time.of(fleet.durationS()));
+                if (containerSteps != null) {
+                    containerSteps.afterEnd();
+                }
             }
         }
     }
@@ -76,7 +104,7 @@ public record AttachedDrill(
         return new Note.Setup(
                 fleet.about(),
                 fleet.seed(),
-                Map.of(),
+                fleet.settings(),
                 fleet.boxes().size(),
                 hostnames.size(),
                 fleet.edges().stream().map(Attachment.Edge::name).toList(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
+import lamplighter.drill.fleet.ContainerBoxes;
 import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.fleet.Machine;
@@ -57,20 +58,19 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         var processMeter = new ProcessMeter(context.fleet().nodes(), context.recorder());
         context.progress().say("every hostname is bound; warming up");
         Scenario.Containers containers = context.scenario().containers();
-        ContainerSteps containerSteps = containers == null
+        ContainerBoxes containerBoxes = context.fleet().containers();
+        ContainerSteps containerSteps = containerBoxes == null
                 ? null
                 : new ContainerSteps(
-                        context,
-                        containers,
-                        Objects.requireNonNull(context.fleet().containers()));
+                        context.observer(),
+                        context.recorder(),
+                        context.progress(),
+                        containerBoxes.definitions(),
+                        context.scenario().boxes());
         if (containerSteps != null) {
             containerSteps.beforeWarmUp();
-        }
-        if (context.scenario().apps() != null || containers != null) {
-            List<String> asleep = context.observer().wakeAll();
-            if (!asleep.isEmpty()) {
-                throw new DrillFailure("%,d apps did not wake, such as %s".formatted(asleep.size(), asleep.getFirst()));
-            }
+        } else if (context.scenario().apps() != null) {
+            ContainerSteps.wakeAll(context.observer());
         }
         context.observer().warmUp();
         boolean atPeak = context.scenario().traffic().shareOfPeak() > 0;
@@ -94,8 +94,13 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         long start = Time.now() + Observer.LEAD_IN;
         context.progress().startsAt(start);
         new EventPlayer(context).play(start);
-        if (containerSteps != null) {
-            containerSteps.play(start);
+        Double registryDownAt = containers == null ? null : containers.registryDownAtS();
+        if (registryDownAt != null) {
+            context.tasks().start(() -> {
+                Time.sleepUntil(start + Time.of(registryDownAt));
+                Objects.requireNonNull(containerBoxes).freezeRegistry();
+                context.progress().say("the registry is down");
+            });
         }
         var random = new Random(context.scenario().seed());
         context.tasks().start(() -> {
@@ -122,6 +127,7 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         context.observer().run(start, start + Time.of(context.scenario().durationS()));
         processMeter.read();
         if (containerSteps != null) {
+            context.recorder().note(context.fleet().clocks());
             containerSteps.afterEnd();
         }
     }

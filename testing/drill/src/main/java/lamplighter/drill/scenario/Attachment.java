@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import lamplighter.drill.scenario.InputFile.OrEmpty;
 import lamplighter.drill.scenario.InputFile.OrNull;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clockToleranceMs how far the store's clock and this machine's may drift apart during the run
  * @param auditLog the store's audit log, if it can be followed from this machine
+ * @param settings the cluster's, for the report
+ * @param definitions makes it a fleet of containers: each app's keys, as their images' builder wrote them
+ * @param notesOnInput whether standard input brings notes for the record, such as faults as they are made
  */
 public record Attachment(
         String about,
@@ -30,7 +34,10 @@ public record Attachment(
         @OrEmpty String adminToken,
         InetSocketAddress store,
         @OrEmpty double clockToleranceMs,
-        @OrNull @Nullable Path auditLog) {
+        @OrNull @Nullable Path auditLog,
+        @OrEmpty Map<String, String> settings,
+        @OrNull @Nullable Path definitions,
+        @OrEmpty boolean notesOnInput) {
     public Attachment {
         require(!edges.isEmpty(), "edges must list at least one edge");
         require(traffic.shareOfPeak() == 0, "traffic.share_of_peak needs a fleet that the drill starts itself");
