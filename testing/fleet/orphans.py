@@ -11,6 +11,7 @@ from testing.fleet import logs
 from testing.fleet.profiles import Profile
 
 ABOUT_APP = re.compile(r"\w+ +(?:\S+ )?\S+: app (\S+[^: ]) (.*)")
+REMARKABLE = re.compile("lost|failed|was not prepared|gives way|waits up|does not start")
 # The steps that only a box's log shows. The others come from the store, the probes and the app itself.
 LOGGED = {
     "notice": "was noticed",
@@ -85,7 +86,7 @@ def read(record: Path, report: dict[str, Any]) -> list[Orphan]:
         heirs_deaths = [at - fault for box, at in faults if box == one["heir"]]
         remarks = [f"heir died {at:.0f}" for at in heirs_deaths if -60 < at < dark]
         remarks += ["moved twice"] * (heir != one["heir"])
-        remarks += sorted({text[:48] for _, text in log if re.match("lost|failed|was not prepared|gives way|waits up|does not start", text)})
+        remarks += sorted({text[:48] for _, text in log if REMARKABLE.match(text)})
         profile = profiles.get(one["app"])
         orphans.append(
             Orphan(

@@ -464,7 +464,7 @@ class RouterIT {
 
     private Container container(Router router) throws IOException {
         NetworkNamespace network = namespace();
-        return new Container(network, router.connect(network));
+        return new Container(network, router.connect(network, Reach.OPEN));
     }
 
     private NetworkNamespace namespace() throws IOException {

@@ -48,8 +48,8 @@ final class RunCgroup implements Enclosure {
     }
 
     @Override
-    public Process spawn(ProcessBuilder builder) throws IOException {
-        return groups.spawn(builder, entrances);
+    public Process spawn(List<String> first, ProcessBuilder builder) throws IOException {
+        return groups.spawn(first, builder, entrances);
     }
 
     @Override

@@ -20,6 +20,7 @@ import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.LiveRun;
+import lamplighter.runner.run.Reach;
 import lamplighter.runner.tools.IdRange;
 import lamplighter.runner.tools.UserNamespace;
 
@@ -35,9 +36,12 @@ import lamplighter.runner.tools.UserNamespace;
  */
 final class Sandbox {
     private static final List<String> NAMESPACES =
-            List.of("--net", "--mount", "--propagation=slave", "--pid", "--fork", "--mount-proc");
+            List.of("--mount", "--propagation=slave", "--pid", "--fork", "--mount-proc");
 
     private static final int INITS = 2;
+
+    /** That of its link, until a run has it. */
+    final Reach reach;
 
     private final AtomicReference<String> app = new AtomicReference<>("sandbox");
     private final Enclosure enclosure;
@@ -51,20 +55,21 @@ final class Sandbox {
     private volatile CompletableFuture<Boolean> released = CompletableFuture.completedFuture(true);
 
     /** Blocks, also for as long as the apps are frozen. */
-    static Sandbox make(ContainerSettings settings, Enclosures enclosures, Router router) throws IOException {
+    static Sandbox make(ContainerSettings settings, Enclosures enclosures, Router router, Reach reach) throws IOException {
         IdRange ids = IdRange.take();
         Runnable undo = ids::close;
         try {
             Enclosure enclosure = enclosures.open("container");
             undo = () -> Discard.enclosure(enclosure, ids::close);
-            return new Sandbox(settings, enclosure, ids, router);
+            return new Sandbox(settings, enclosure, ids, router, reach);
         } catch (IOException | RuntimeException e) {
             undo.run();
             throw e;
         }
     }
 
-    private Sandbox(ContainerSettings settings, Enclosure enclosure, IdRange ids, Router router) throws IOException {
+    private Sandbox(ContainerSettings settings, Enclosure enclosure, IdRange ids, Router router, Reach reach) throws IOException {
+        this.reach = reach;
         this.enclosure = enclosure;
         this.ids = ids;
         var command = List.of(
@@ -81,7 +86,7 @@ final class Sandbox {
             builder.environment().put("GOMAXPROCS", "1");
             SocketCallFilter.install();
             enclosure.hurry();
-            process = enclosure.spawn(builder);
+            process = enclosure.spawn(UserNamespace.maker(), builder);
         }
         UserNamespace.enter(process, ids);
         runtime = enclosure.processes().stream()
@@ -91,7 +96,7 @@ final class Sandbox {
                 .orElseThrow(() -> new IOException("its process has ended"));
         network = NetworkNamespace.of(process.pid());
         bundle = new Bundle(process, ids, Path.of(settings.init()));
-        link = router.connect(network);
+        link = router.connect(network, reach);
     }
 
     boolean isAlive() {

@@ -140,8 +140,8 @@ public final class Router {
         }
     }
 
-    /** Links a container's namespace to the router. The link is open, so that a wake need not wait for the kernel. */
-    public RunLink connect(NetworkNamespace container) throws IOException {
+    /** Links a container's namespace to the router. */
+    public RunLink connect(NetworkNamespace container, Reach reach) throws IOException {
         // Not by its process's id, which could pass to one in the machine's own namespace.
         SystemCall.Descriptor inside = container.inside(() -> {
             disableIpv6("default");
@@ -160,7 +160,7 @@ public final class Router {
             own.addAddress(inner, name);
             own.route("0.0.0.0", 0, inner, Links.MAC, uplink.mtu());
             var link = new RunLink(this, links, outer, inner, address, inside);
-            link.setReach(Reach.OPEN);
+            link.setReach(reach);
             all.add(link);
             return link;
         } catch (IOException e) {

@@ -94,8 +94,8 @@ public final class PlainEnclosures implements Enclosures {
         }
 
         @Override
-        public Process spawn(ProcessBuilder builder) throws IOException {
-            Process leader = groups.spawn(builder, List.of());
+        public Process spawn(List<String> first, ProcessBuilder builder) throws IOException {
+            Process leader = groups.spawn(first, builder, List.of());
             synchronized (PlainEnclosures.this) {
                 if (frozen) {
                     send(Signal.STOP);

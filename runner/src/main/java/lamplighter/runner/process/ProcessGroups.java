@@ -31,11 +31,16 @@ public final class ProcessGroups {
     /** A process that forks as its score is lowered may pass the old one on. */
     private static final int MOST_PASSES = 4;
 
+    private static final String SCORE = """
+            echo "$1" 2>/dev/null >/proc/self/oom_score_adj
+            shift
+            exec "$@"
+            """;
+
     private static final String ENTER = """
             while [ "$1" != -- ]; do echo 0 >"$1" || exit 126; shift; done
             echo "$2" 2>/dev/null >/proc/self/autogroup
-            echo "$3" 2>/dev/null >/proc/self/oom_score_adj
-            shift 3
+            shift 2
             exec "$@"
             """;
 
@@ -57,15 +62,20 @@ public final class ProcessGroups {
         this.nice = nice;
     }
 
-    /** @param entrances files of cgroups, which the process enters before it executes the command */
-    public synchronized Process spawn(ProcessBuilder builder, List<String> entrances) throws IOException {
+    /**
+     * @param first executes the rest of the line, before the process gives up the guard's rank
+     * @param entrances files of cgroups, which the process enters before it executes the command
+     */
+    public synchronized Process spawn(List<String> first, ProcessBuilder builder, List<String> entrances) throws IOException {
         if (killed) {
             throw new IOException("the run has been killed");
         }
-        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", ENTER, "sh"));
+        var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", SCORE, "sh", score));
+        line.addAll(first);
+        line.addAll(List.of("/bin/sh", "-c", ENTER, "sh"));
         line.addAll(entrances);
         line.addAll(
-                List.of("--", Integer.toString(nice), score, "nice", "-n", Integer.toString(nice - Priority.nice())));
+                List.of("--", Integer.toString(nice), "nice", "-n", Integer.toString(nice - Priority.nice())));
         line.addAll(builder.command());
         tethers.add(new Tether());
         Process leader = Program.start(builder.command(line));

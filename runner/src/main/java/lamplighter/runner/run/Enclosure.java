@@ -18,7 +18,12 @@ public interface Enclosure {
      *
      * @throws IOException also if the enclosure has been killed
      */
-    Process spawn(ProcessBuilder builder) throws IOException;
+    default Process spawn(ProcessBuilder builder) throws IOException {
+        return spawn(List.of(), builder);
+    }
+
+    /** @param first a command of the box's own that executes the rest of the line. It runs outside, at the guard's rank. */
+    Process spawn(List<String> first, ProcessBuilder builder) throws IOException;
 
     /** @throws IOException with the cause, if the machine cannot enforce one of them */
     void limit(Limits limits) throws IOException;

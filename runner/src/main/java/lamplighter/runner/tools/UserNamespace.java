@@ -18,10 +18,16 @@ public final class UserNamespace {
 
     private UserNamespace() {}
 
-    /** @param namespaces flags of {@code unshare} */
-    public static ProcessBuilder builder(List<String> namespaces, List<String> command) throws IOException {
+    /** Comes before a line from {@link #builder}, and makes the user and network namespaces. It takes the kernel's lock on links, so it must not be starved. */
+    public static List<String> maker() throws IOException {
         var line = new ArrayList<>(EmptyNetwork.entrance());
-        line.addAll(List.of("unshare", "--user", "--keep-caps"));
+        line.addAll(List.of("unshare", "--user", "--keep-caps", "--net"));
+        return line;
+    }
+
+    /** @param namespaces flags of {@code unshare}, for the others */
+    public static ProcessBuilder builder(List<String> namespaces, List<String> command) {
+        var line = new ArrayList<>(List.of("unshare"));
         line.addAll(namespaces);
         line.addAll(List.of("sh", "-c", AWAIT_IDS, "sh"));
         // The first process of a PID namespace ignores some of the kernel's kills, but never the one for its parent's
