@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -257,6 +258,18 @@ public record Cgroup(String unified, Map<String, String> legacy) {
         if (!(Throwables.getRootCause(failure) instanceof NoSuchFileException) && !Files.notExists(file)) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /**
+     * The files by which a shell enters it in v1, where the kernel moves one thread more cheaply than a process. The CPU's comes last, since each
+     * write takes the kernel's lock on all cgroups, and a freeze needs that too.
+     */
+    List<String> legacyEntrances() {
+        return legacy.values().stream()
+                .distinct()
+                .sorted(Comparator.comparing(folder -> folder.equals(legacy.get("cpu"))))
+                .map(folder -> folder + "/tasks")
+                .toList();
     }
 
     /** The unified one first. Controllers may share a hierarchy. */

@@ -34,8 +34,7 @@ final class RunCgroup implements Enclosure {
         groups = new ProcessGroups(nice);
         rank(Urgency.WANTED, 1);
         entrances.add(Files.createDirectory(Path.of(cgroup.unified(), MAIN)) + "/cgroup.procs");
-        // The shell has one thread, and the kernel moves a thread more cheaply than a process.
-        cgroup.legacy().values().forEach(folder -> entrances.add(folder + "/tasks"));
+        entrances.addAll(cgroup.legacyEntrances());
         this.strays = strays;
         if (strays != null) {
             strays.watch(cgroup, groups);

@@ -98,7 +98,7 @@ public final class RunCgroups implements Enclosures {
         return List.copyOf(line);
     }
 
-    /** The one for the CPU comes last. Each takes the kernel's lock on all cgroups, which a freeze needs too. */
+    /** The one for the CPU comes last. */
     private synchronized List<String> entrancesOf(Cgroup tools, int weight) {
         try {
             if (Files.notExists(Path.of(tools.unified()))) {
@@ -107,12 +107,10 @@ public final class RunCgroups implements Enclosures {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        String cpu = tools.legacy().get("cpu");
-        var entrances = new ArrayList<String>();
-        tools.legacy().values().stream()
-                .filter(folder -> !folder.equals(cpu))
-                .forEach(folder -> entrances.add(folder + "/tasks"));
-        entrances.add(cpu != null ? cpu + "/tasks" : tools.unified() + "/cgroup.procs");
+        var entrances = new ArrayList<>(tools.legacyEntrances());
+        if (!tools.legacy().containsKey("cpu")) {
+            entrances.add(tools.unified() + "/cgroup.procs");
+        }
         return entrances;
     }
 

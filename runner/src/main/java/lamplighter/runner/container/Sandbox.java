@@ -55,7 +55,8 @@ final class Sandbox {
     private volatile CompletableFuture<Boolean> released = CompletableFuture.completedFuture(true);
 
     /** Blocks, also for as long as the apps are frozen. */
-    static Sandbox make(ContainerSettings settings, Enclosures enclosures, Router router, Reach reach) throws IOException {
+    static Sandbox make(ContainerSettings settings, Enclosures enclosures, Router router, Reach reach)
+            throws IOException {
         IdRange ids = IdRange.take();
         Runnable undo = ids::close;
         try {
@@ -68,7 +69,8 @@ final class Sandbox {
         }
     }
 
-    private Sandbox(ContainerSettings settings, Enclosure enclosure, IdRange ids, Router router, Reach reach) throws IOException {
+    private Sandbox(ContainerSettings settings, Enclosure enclosure, IdRange ids, Router router, Reach reach)
+            throws IOException {
         this.reach = reach;
         this.enclosure = enclosure;
         this.ids = ids;

@@ -86,7 +86,10 @@ final class Sandboxes {
         wishes.removeIf(wish -> wish.live().isEnding());
         while (!wishes.isEmpty() && !spares.isEmpty()) {
             Reach wanted = wishes.getFirst().live().run().reach();
-            Sandbox sandbox = spares.stream().filter(spare -> spare.reach == wanted).findFirst().orElseGet(spares::getFirst);
+            Sandbox sandbox = spares.stream()
+                    .filter(spare -> spare.reach == wanted)
+                    .findFirst()
+                    .orElseGet(spares::getFirst);
             spares.remove(sandbox);
             if (sandbox.isAlive()) {
                 Wish wish = wishes.remove();
@@ -100,7 +103,9 @@ final class Sandboxes {
 
     private void make(int toSpare) {
         while (spares.size() + beingMade.size() < wishes.size() + toSpare) {
-            long held = spares.stream().filter(spare -> spare.reach == Reach.HELD).count() + Collections.frequency(beingMade, Reach.HELD);
+            long held =
+                    spares.stream().filter(spare -> spare.reach == Reach.HELD).count()
+                            + Collections.frequency(beingMade, Reach.HELD);
             Reach reach = 2 * held < spares.size() + beingMade.size() ? Reach.HELD : Reach.OPEN;
             beingMade.add(reach);
             makers.execute(() -> makeOne(reach));

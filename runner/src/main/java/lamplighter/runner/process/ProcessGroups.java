@@ -66,7 +66,8 @@ public final class ProcessGroups {
      * @param first executes the rest of the line, before the process gives up the guard's rank
      * @param entrances files of cgroups, which the process enters before it executes the command
      */
-    public synchronized Process spawn(List<String> first, ProcessBuilder builder, List<String> entrances) throws IOException {
+    public synchronized Process spawn(List<String> first, ProcessBuilder builder, List<String> entrances)
+            throws IOException {
         if (killed) {
             throw new IOException("the run has been killed");
         }
@@ -74,8 +75,7 @@ public final class ProcessGroups {
         line.addAll(first);
         line.addAll(List.of("/bin/sh", "-c", ENTER, "sh"));
         line.addAll(entrances);
-        line.addAll(
-                List.of("--", Integer.toString(nice), "nice", "-n", Integer.toString(nice - Priority.nice())));
+        line.addAll(List.of("--", Integer.toString(nice), "nice", "-n", Integer.toString(nice - Priority.nice())));
         line.addAll(builder.command());
         tethers.add(new Tether());
         Process leader = Program.start(builder.command(line));
