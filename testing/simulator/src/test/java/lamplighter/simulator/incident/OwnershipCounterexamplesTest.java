@@ -106,7 +106,7 @@ class OwnershipCounterexamplesTest extends Incident {
 
         assertThat(count(Event.CLAIM_BLOCKED)).isPositive();
         assertThat(owner()).isSameAs(newcomer);
-        assertThat(shop().generation()).isEqualTo(firstGeneration + 1);
+        assertThat(shop().generation()).isEqualTo(firstGeneration + 2); // One claim, past the first heir's.
     }
 
     @Test
