@@ -1,6 +1,5 @@
 package lamplighter.protocol.agent.slots;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -349,7 +348,6 @@ final class Claim {
             callingSince = null;
             blockedBy = null;
             requestsLeft = 0;
-            ownership.preparation().expect(requireNonNull(current.owner()), slot, current);
             awaitRival(
                     rival.asOwner(),
                     next -> write(current, tag, ownership.follower().storeNow(), epoch, next));

@@ -447,6 +447,7 @@ class ReleaseThroughTheBeatTest extends Incident {
     @ValueSource(booleans = {true, false})
     void aSlotWhoseKeyFailsComesBackOnceNoOtherBoxIsLeft(boolean dies) {
         BoxMachine first = giveUpForOneKey();
+        long claims = count(Event.CLAIMED);
 
         if (dies) {
             owner().powerOff();
@@ -457,7 +458,9 @@ class ReleaseThroughTheBeatTest extends Incident {
 
         assertThat(serves(first)).isTrue();
         runFor(120);
-        assertThat(shop().generation()).isEqualTo(firstGeneration + 2);
+        assertThat(count(Event.CLAIMED)).isEqualTo(claims + 1);
+        // The dead box held it as a standby, so no box is its first heir.
+        assertThat(shop().generation()).isEqualTo(firstGeneration + (dies ? 3 : 2));
     }
 
     @Test
