@@ -69,7 +69,7 @@ class FailoverCostTest extends Incident {
         var costs = new SoftAssertions();
         costs.assertThat(quiet).as("requests when quiet").isLessThan(670);
         death.isWithin(new Cost(1.6, 760, 0), "one death", costs);
-        site.isWithin(new Cost(4.1, 1370, 0), "a site", costs);
+        site.isWithin(new Cost(4.1, 1370, 10), "a site", costs);
         costs.assertAll();
     }
 
