@@ -200,7 +200,11 @@ public final class Budget {
     /** Retries put some boxes behind the rest. If all are behind, a throttle soon says so, and a brown-out has no room. */
     private boolean isLastToFinish() {
         boolean full = health.isSlow() && health.throttledLately(context.now());
-        return fleetBacklog() == 0 && claimShare < 1 / CATCHING_UP && !full;
+        // Many boxes take themselves for the last at once. Their burst must not meet the polls that tell the fleet of
+        // the last seals.
+        boolean sealsAreNews = health.isSlow()
+                && !context.elapsed(sealDueAt, timings.get().rosterPoll().plus(BucketHealth.OUTAGE));
+        return fleetBacklog() == 0 && claimShare < 1 / CATCHING_UP && !full && !sealsAreNews;
     }
 
     private double spareRate() {
