@@ -429,7 +429,7 @@ final class Preparation {
                 || ownership.budget().fleetNeeds().compareTo(FEW_CLAIMS) > 0) {
             crowdedAt = context.now();
         }
-        return context.elapsed(crowdedAt, STRAGGLERS);
+        return context.elapsed(crowdedAt, STRAGGLERS) && !ownership.budget().mayHaveStragglers();
     }
 
     private CompletableFuture<Optional<StatePage>> readPage(String key) {

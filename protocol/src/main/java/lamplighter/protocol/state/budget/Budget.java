@@ -50,6 +50,9 @@ public final class Budget {
     private static final double MOST_CATCHING_UP = 8;
     private static final Duration WORTH_LONGER_LEASES = Duration.ofSeconds(3);
 
+    /** On a slow bucket, some boxes finish this much later than the fleet is reckoned to. */
+    private static final Duration STRAGGLERS = Duration.ofSeconds(15);
+
     private final Context context;
     private final BucketHealth health;
     private final Supplier<Timings> timings;
@@ -62,6 +65,7 @@ public final class Budget {
     private LocalTick sealDueAt = LocalTick.LONG_AGO;
     private LocalTick wokenAt = LocalTick.LONG_AGO;
     private LocalTick inStepAt = LocalTick.LONG_AGO;
+    private LocalTick stragglersDoneAt = LocalTick.LONG_AGO;
     private LocalTick backlogAt = LocalTick.LONG_AGO;
 
     /** @param mayBegin whether jobs may begin; call {@link #wake} when it turns true */
@@ -114,6 +118,9 @@ public final class Budget {
         double byOwnQueue = lane(Priority.CLAIM).queued() / Math.max(claimShare, fairShare());
         fleetBacklog = Math.min(most, fleetBacklog() + requests);
         backlogToShare = Math.min(most, Math.max(fleetBacklog, byOwnQueue + requests));
+        if (requests > 0 && health.isSlow() && fleetNeeds().compareTo(WORTH_LONGER_LEASES) > 0) {
+            stragglersDoneAt = context.now().plus(fleetNeeds()).plus(STRAGGLERS);
+        }
     }
 
     /** Of all that the fleet has still to do, this many requests are this box's. */
@@ -134,6 +141,11 @@ public final class Budget {
     /** About how long the fleet's moves will still take. */
     public Duration fleetNeeds() {
         return timeFor(fleetBacklog());
+    }
+
+    /** Whether a slow bucket has lately had many moves, of which the unlucky may be near their deadline. Mere hints should wait. */
+    public boolean mayHaveStragglers() {
+        return health.isSlow() && context.now().isBefore(stragglersDoneAt);
     }
 
     /** How long the whole fleet needs for that many requests, as the bucket is now. */
