@@ -1,6 +1,7 @@
 package lamplighter.protocol.routing;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import lamplighter.protocol.kernel.Context;
@@ -39,6 +40,8 @@ final class Staleness {
 
     private static final Duration QUERY_GAP = Duration.ofSeconds(1);
 
+    private static final int FEW_BOXES = 10;
+
     private final Context context;
     /** By the member's number. */
     private final Map<Integer, LocalTick> heardAt = new HashMap<>();
@@ -49,8 +52,8 @@ final class Staleness {
     private volatile long newestCatalog = -1;
     private volatile boolean isBlind;
 
-    /** When the bucket last answered a box that was not just lucky. */
-    private LocalTick workedAt = LocalTick.LONG_AGO;
+    /** By the member's number: when the bucket last answered it, if it does not know that to have been luck. */
+    private final Map<Integer, LocalTick> workedAt = new HashMap<>();
 
     private boolean mayBeBehind;
     private volatile Level level = Level.CURRENT;
@@ -76,6 +79,7 @@ final class Staleness {
 
     void left(Member member) {
         heardAt.remove(member.number());
+        workedAt.remove(member.number());
     }
 
     void heard(Member member, ToEdge.Word word) {
@@ -85,8 +89,19 @@ final class Staleness {
             boxesAnsweredSince = answered;
         }
         boxesAnsweredAt = boxesAnsweredAt.orLater(answered);
-        workedAt = word.readsFail() ? workedAt : workedAt.orLater(answered);
+        if (!word.readsFail()) {
+            workedAt.merge(member.number(), answered, LocalTick::orLater);
+        }
         newestCatalog = Math.max(newestCatalog, word.catalog());
+    }
+
+    /** When the bucket last worked for the boxes. Among many, one may have been too lucky to know that most reads fail. */
+    private LocalTick workedFor(int boxes) {
+        return workedAt.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(boxes > FEW_BOXES ? 1 : 0)
+                .findFirst()
+                .orElse(LocalTick.LONG_AGO);
     }
 
     /** Whether to ask the box that gave this word for the catalog's version. It may be that no edge can read it. */
@@ -119,7 +134,7 @@ final class Staleness {
                         .filter(at -> !context.elapsed(at, CUT_OFF_AFTER))
                         .count();
                 Level unproven = 2 * heard > boxes ? Level.CURRENT : Level.ISOLATED;
-                level = missed.minus(boxesAnsweredAt.since(workedAt)).compareTo(CUT_OFF_AFTER) >= 0
+                level = missed.minus(boxesAnsweredAt.since(workedFor(boxes))).compareTo(CUT_OFF_AFTER) >= 0
                         ? Level.CUT_OFF
                         : unproven;
             }
