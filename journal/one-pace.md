@@ -16,7 +16,7 @@ besides the catalog's reads and the beat after a claim, which [another page](onl
 
 ## The result
 
-The later column includes that other page's changes.
+The later column includes that other page's changes. Its run of deaths failed the judge's rule on generations, with a judge from before heirs could skip one, and was not repeated.
 
 | 600 boxes | before (51d5a806) | after | target |
 |---|---|---|---|
@@ -75,6 +75,21 @@ The heir reads it from the bucket, so no edge is trusted, and a claim over a sta
 - **That edges and wardens ask for too little to count.** They make about 80 requests a second in a failover, which is a quarter of a small budget.
 - **That any epoch shows a leader at work.** Wardens that each died after one write then put a single seal off by a second each. A backup now defers longer only while many boxes are silent.
 - **That a sleeping slot could keep its heir as it woke.** Two containers then had one heir.
+
+## A brown-out among 3,000 boxes
+
+That incident of the tier `wide` passed before, and failed after. The pace does not apply on a slow bucket, but the draw was another. In both runs the heirs end in a burst, of which the bucket refuses half.
+
+| | outcome |
+|---|---|
+| As it was | One box read of a death later than 45 s. |
+| No box speeds up until all have polled for the last seals | One slot missed the 60 s, behind 2,669 reads of dead boxes' beats. |
+| Those reads wait 20 s from when a box last saw a crowd | The same. A box looks only after its own claims, when the crowd is reckoned to have gone. |
+| **They wait 15 s from when the fleet is reckoned to be done** | Passed, with the last claims in the 51st to 54th second. |
+
+Other changes came between the first two rows. It is one seed, and the burst remains: 5,057 requests were throttled. Apps that no visitor asks for now wake up to 15 s later in such a failover.
+
+Another draw also made an edge unready on the word of one box that had been lucky with its reads. Among more than ten boxes, it now takes two.
 
 ## Two faults
 
