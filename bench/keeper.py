@@ -188,6 +188,11 @@ class Volume:
         self._wait_for("Ended")
         self.keeper.send("Erase", volume=self.name)
         self.detach()
+        deadline = time.monotonic() + 120
+        while (self.keeper.folder / "cache" / self.name).exists():
+            if time.monotonic() > deadline:
+                raise SystemExit(f"{self.name} is still cached, so its next wake would not be cold")
+            time.sleep(0.01)
 
     def _wait_for(self, wanted: str) -> None:
         while (news := self._news.get(timeout=120))[0] != wanted:

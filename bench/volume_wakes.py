@@ -25,7 +25,7 @@ def _wakes(keeper: Keeper, name: str, ledger: Ledger, also: Callable[[Path], obj
     """A cold one is timed until its write is saved, and a warm one until its read is answered."""
     cold, warm, requests, cpu = [], [], [], 0.0
     for _ in range(25):
-        time.sleep(0.4)  # The cache is erased in the background.
+        time.sleep(0.4)  # The last opening tidies the bucket in the background.
         before, cpu_before, began = keeper.store.requests(), keeper.cpu_seconds(), time.perf_counter()
         volume = Volume(keeper, name)
         also(volume.data)

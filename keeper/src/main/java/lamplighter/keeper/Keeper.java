@@ -42,6 +42,8 @@ public final class Keeper {
             case ToKeeper.Lease lease -> leaseEnd = new LocalTick(lease.untilNanos());
             case ToKeeper.Load load -> load(load);
             case ToKeeper.Moved moved -> buckets.moveTo(moved.bucket(), moved.endpoint());
+            case ToKeeper.Erase erase ->
+                Thread.ofPlatform().daemon().name("erase").start(() -> cache.eraseUnused(erase.volume()::equals));
             case ToKeeper.Ping _ -> {
                 if (volumes.values().stream().noneMatch(KeptVolume::hangs)) {
                     out.accept(new FromKeeper.Alive());

@@ -73,6 +73,9 @@ public sealed interface ToKeeper {
 
     record Ask(int handle) implements ForVolume {}
 
+    /** Only {@code bench/keeper.py} sends it, to time cold wakes in one keeper. It spares a volume that is loaded. */
+    record Erase(String volume) implements ToKeeper {}
+
     /** The cluster's bucket for later loads. */
     record Moved(String bucket, @Nullable String endpoint) implements ToKeeper {}
 

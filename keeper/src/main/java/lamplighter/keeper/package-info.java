@@ -24,6 +24,7 @@
  * Ask        Status                   Says what it holds.
  * Ping       Alive                    Send one a second. Silence means that the keeper or a volume's thread hangs.
  * Moved                               Names the cluster's new bucket.
+ * Erase                               Deletes a volume's cached objects.
  * </pre>
  *
  * The sender picks a new handle for each {@code Load}. {@code Ended} may come at any time, answers every open order, and is the last word

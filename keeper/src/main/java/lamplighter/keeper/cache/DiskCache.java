@@ -76,7 +76,7 @@ public final class DiskCache {
     }
 
     /** Deletes all that is cached of those volumes, by their ids, unless they are open. */
-    void eraseUnused(Predicate<String> unwanted) {
+    public void eraseUnused(Predicate<String> unwanted) {
         var gone = new ArrayList<Path>();
         synchronized (this) {
             for (Holding holding : Maps.filterKeys(new LinkedHashMap<>(holdings), unwanted::test)
