@@ -154,6 +154,21 @@ class RouterIT {
     }
 
     @Test
+    void butNotIfTheLeaseHasLapsedByThen() throws IOException {
+        Container shop = container(router());
+        DatagramSocket metrics =
+                keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
+        shop.link().setReach(Reach.HELD);
+        keep(shop.network().inside(DatagramChannel::open)).send(ByteBuffer.allocate(3), DATABASE);
+
+        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN, () -> true)).hasMessageContaining("lapsed");
+
+        metrics.setSoTimeout(SILENCE_MILLIS);
+        assertThatThrownBy(() -> metrics.receive(new DatagramPacket(new byte[8], 8)))
+                .isInstanceOf(SocketTimeoutException.class);
+    }
+
+    @Test
     void aHeldRunIsSeenToGiveUpAConnectionOrALookup() throws IOException {
         Container shop = container(router());
         shop.link().setReach(Reach.HELD);

@@ -115,7 +115,7 @@ final class Guard {
             case ToGuard.Stop(int run) -> withRuns(all -> all.stop(run));
             case ToGuard.Kill(int run) -> withRuns(all -> all.kill(run));
             case ToGuard.SetReach(int run, Reach reach) ->
-                withRuns(all -> all.setReach(run, reach, requireNonNull(fence).isFrozen()));
+                withRuns(all -> all.setReach(run, reach, requireNonNull(fence)::isFrozen));
             case ToGuard.Cut(int run, boolean atOnce) -> withRuns(all -> all.cut(run, atOnce));
             case ToGuard.AskUnharmed(int run) -> withRuns(all -> all.askUnharmed(run));
             case ToGuard.Moved(BucketMove move) -> {

@@ -79,6 +79,7 @@ final class GuardedRun implements LiveRun {
     private @Nullable Enclosure enclosure;
     private @Nullable OwnNetwork network;
     private Reach reach;
+    private BooleanSupplier isFrozen = () -> false;
     private @Nullable RunVolume volume;
     private Runnable whenKilled = () -> {};
     private @Nullable Process main;
@@ -187,7 +188,8 @@ final class GuardedRun implements LiveRun {
         }
     }
 
-    void setReach(Reach next) {
+    void setReach(Reach next, BooleanSupplier areAppsFrozen) {
+        isFrozen = areAppsFrozen;
         endIfItGaveUp();
         if (isKilled() && reach == Reach.HELD) {
             return; // What it has queued must never leave.
@@ -204,8 +206,9 @@ final class GuardedRun implements LiveRun {
     private void changeLink(OwnNetwork own, Runnable then) {
         Reach next = reach;
         isChangingLink = true;
+        BooleanSupplier look = isFrozen;
         DiskWork.Work<Reach> change = () -> {
-            own.setReach(next);
+            own.setReach(next, look);
             return next;
         };
         Consumer<Reach> done = given -> {

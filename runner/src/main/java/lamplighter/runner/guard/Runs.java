@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -99,13 +100,13 @@ final class Runs {
     }
 
     /** @param isFrozen whether the apps are. A held run's packets are past the lease's filter already, so it is not opened then. */
-    void setReach(int run, Reach reach, boolean isFrozen) {
-        if (isFrozen && reach == Reach.OPEN) {
+    void setReach(int run, Reach reach, BooleanSupplier isFrozen) {
+        if (isFrozen.getAsBoolean() && reach == Reach.OPEN) {
             find(run)
                     .ifPresent(
                             live -> live.ended(Ending.interrupted("the lease had lapsed when it was to be let out")));
         }
-        find(run).filter(live -> canHave(live, reach)).ifPresent(live -> live.setReach(reach));
+        find(run).filter(live -> canHave(live, reach)).ifPresent(live -> live.setReach(reach, isFrozen));
     }
 
     /** If not, it ends the run. */

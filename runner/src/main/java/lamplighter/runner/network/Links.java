@@ -66,7 +66,7 @@ final class Links implements AutoCloseable {
     private static final byte RTN_UNICAST = 1;
 
     /** Stands for the other end of whichever link it is used on. No device has it. */
-    private static final String NEXT_HOP = "169.254.64.1";
+    static final String NEXT_HOP = "169.254.64.1";
 
     /** Both ends of every link have it. */
     static final String MAC = "02:00:00:00:00:01";
@@ -233,11 +233,11 @@ final class Links implements AutoCloseable {
         return struct(16).putInt(0).putInt(index).putInt(flags).putInt(flags).array();
     }
 
-    private static byte[] bytesOf(String address) {
+    static byte[] bytesOf(String address) {
         return Inet4Address.ofLiteral(address).getAddress();
     }
 
-    private static byte[] bytesOfMac(String mac) {
+    static byte[] bytesOfMac(String mac) {
         return HexFormat.ofDelimiter(":").parseHex(mac);
     }
 

@@ -80,6 +80,7 @@ public final class Router {
             Thread.ofPlatform().daemon().name("router").factory());
     private final SystemCall.Descriptor namespace = NetworkNamespace.create();
     private final Links links = NetworkNamespace.inside(namespace, Links::new);
+    final NextHop nextHop = NetworkNamespace.inside(namespace, NextHop::new);
     private final Redials redials;
     private final Uplink uplink;
 

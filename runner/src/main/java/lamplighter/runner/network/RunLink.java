@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.SystemCall;
 import lamplighter.runner.run.Connections;
@@ -58,7 +59,7 @@ public final class RunLink implements OwnNetwork {
 
     /** A link that is cut stays so. */
     @Override
-    public void setReach(Reach reach) throws IOException {
+    public void setReach(Reach reach, BooleanSupplier isFrozen) throws IOException {
         setGroup(
                 switch (reach) {
                     case OPEN -> OPEN;
@@ -66,6 +67,12 @@ public final class RunLink implements OwnNetwork {
                     case SHUT -> SHUT;
                 });
         if (isQueueing != (reach == Reach.HELD)) {
+            if (isQueueing) {
+                if (isFrozen.getAsBoolean()) {
+                    throw new IOException("the lease had lapsed when it was to be let out");
+                }
+                router.nextHop.announce(index, address);
+            }
             isQueueing = !isQueueing;
             try (var own = NetworkNamespace.inside(namespace, Links::new)) {
                 if (isQueueing) {

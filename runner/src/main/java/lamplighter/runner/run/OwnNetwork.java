@@ -1,11 +1,21 @@
 package lamplighter.runner.run;
 
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 
 /** The network of a run that has one to itself. */
 public interface OwnNetwork {
-    /** It has taken effect when this returns. It waits for a lock of the whole machine. One call at a time. */
-    void setReach(Reach reach) throws IOException;
+    /**
+     * It has taken effect when this returns. It waits for a lock of the whole machine. One call at a time.
+     *
+     * @param isFrozen asked just before held packets would leave. They are past the lease's filter already, so if the apps are frozen they stay, and this fails.
+     */
+    void setReach(Reach reach, BooleanSupplier isFrozen) throws IOException;
+
+    /** For a run that has queued nothing. */
+    default void setReach(Reach reach) throws IOException {
+        setReach(reach, () -> false);
+    }
 
     /** Only while it is held: whether a connection or a lookup that waited at the last call has been abandoned. */
     boolean hasGivenUp() throws IOException;

@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static lamplighter.runner.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import lamplighter.node.ProtocolThread;
 import lamplighter.runner.plain.PlainEnclosures;
 import lamplighter.runner.run.Connections;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class SlowKernelTest implements OwnNetwork, Connections {
     private final ProtocolThread thread = new ProtocolThread("runs");
     private final Semaphore kernel = new Semaphore(0);
+    private final AtomicBoolean isFrozen = new AtomicBoolean();
     private final List<ToAgent> news = new CopyOnWriteArrayList<>();
     private final List<String> steps = new CopyOnWriteArrayList<>();
     private final Run run = new Run(1, "0".repeat(32), "shop", 1, Map.of(), RunSpec.NONE).withReach(Reach.HELD);
@@ -43,7 +47,7 @@ class SlowKernelTest implements OwnNetwork, Connections {
         kernel.release();
         eventually("it begins", () -> steps.contains("begins"));
 
-        tell(() -> live.setReach(Reach.OPEN));
+        tell(() -> live.setReach(Reach.OPEN, isFrozen::get));
         assertThat(news).isEmpty();
         kernel.release();
 
@@ -54,7 +58,7 @@ class SlowKernelTest implements OwnNetwork, Connections {
     @Test
     void anOrderThatComesDuringAChangeFollowsIt() throws Exception {
         tell(() -> live.networkIs(this, () -> steps.add("begins")));
-        tell(() -> live.setReach(Reach.OPEN));
+        tell(() -> live.setReach(Reach.OPEN, isFrozen::get));
         kernel.release(2);
 
         eventually("it begins", () -> steps.contains("begins"));
@@ -66,13 +70,28 @@ class SlowKernelTest implements OwnNetwork, Connections {
         kernel.release();
         tell(() -> live.networkIs(this, () -> steps.add("begins")));
         eventually("it begins", () -> steps.contains("begins"));
-        tell(() -> live.setReach(Reach.OPEN));
+        tell(() -> live.setReach(Reach.OPEN, isFrozen::get));
 
         tell(() -> live.ended(Ending.other("killed")));
         assertThat(news).isEmpty();
         kernel.release();
 
         eventually("it is gone", () -> news.stream().anyMatch(ToAgent.Gone.class::isInstance));
+    }
+
+    @Test
+    void aRunIsNotOpenedIfTheLeaseLapsesWhileTheKernelIsAwaited() throws Exception {
+        kernel.release();
+        tell(() -> live.networkIs(this, () -> steps.add("begins")));
+        eventually("it begins", () -> steps.contains("begins"));
+        tell(() -> live.setReach(Reach.OPEN, isFrozen::get));
+
+        isFrozen.set(true);
+        kernel.release();
+
+        eventually("it is gone", () -> news.stream().anyMatch(ToAgent.Gone.class::isInstance));
+        assertThat(steps).doesNotContain("OPEN");
+        assertThat(news).doesNotContain(new ToAgent.Released(1));
     }
 
     @Test
@@ -95,8 +114,11 @@ class SlowKernelTest implements OwnNetwork, Connections {
     }
 
     @Override
-    public void setReach(Reach reach) {
+    public void setReach(Reach reach, BooleanSupplier look) throws IOException {
         kernel.acquireUninterruptibly();
+        if (look.getAsBoolean()) {
+            throw new IOException("lapsed");
+        }
         steps.add(reach.name());
     }
 
