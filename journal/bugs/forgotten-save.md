@@ -8,6 +8,4 @@ store forgets the save. The bucket and every living node are the same in both. T
 **What is noticed.** The owner's next save is refused. An heir refuses a head that is older than the app's record, the owner's last beat, or a reply that a living edge has carried.
 [The design](../forgotten-saves.md) has the costs.
 
-**What is missed, though it could be known.** An heir does not wait for a beat or an edge, so what they tell after its opening is too late. That happens when a large fleet loses a site,
-and when a box comes back under its name before any heir has read its beat. A beat lists only so many apps. An edge hears nothing of a WebSocket's later frames, of packets or of jobs,
-and keeps marks only in memory. The record then bounds the unseen loss to ten minutes of saves.
+The proof does not cover [saves that a beat or an edge knew of](heir-misses-a-known-save.md).

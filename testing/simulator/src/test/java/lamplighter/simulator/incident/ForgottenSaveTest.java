@@ -65,6 +65,21 @@ class ForgottenSaveTest extends Incident {
         assertRefused();
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bugs/heir-misses-a-known-save.md", withExceptions = Violation.class)
+    void aBeatTellsTheHeirAfterAPowerCutToo() {
+        BoxMachine owner = forgetASave();
+        runUntilItHasBeaten(owner);
+        runUntilItHasBeaten(owner);
+        edge().powerOff();
+        fleet.boxes().forEach(BoxMachine::powerOff);
+        runFor(30);
+        edge().start();
+        fleet.boxes().forEach(BoxMachine::start);
+
+        assertRefused();
+    }
+
     private static void end(BoxMachine owner, boolean guardSeals) {
         if (guardSeals) {
             owner.kill();
