@@ -28,7 +28,7 @@ public final class Alarms {
 
     private static final int ALWAYS_FEW = 2;
 
-    /** One false alarm is forgiven in this time, and one sign is enough while fewer than the number below are not. */
+    /** One false alarm is forgiven in this time, and one sign is enough while it could leave no more than the number below. */
     private static final Duration FORGIVEN_IN = Duration.ofSeconds(20);
 
     private static final int MOST_UNFORGIVEN = 3;
@@ -61,6 +61,7 @@ public final class Alarms {
         var unanswering = new TreeSet<Integer>();
         var withBothSigns = new ArrayList<Member>();
         var withOneSign = new ArrayList<Member>();
+        int raisedOnOneSign = 0;
         boolean anyWasFalse = false;
         for (Member member : table.dueMembers()) {
             ObservedBeat observed = table.of(member.box());
@@ -76,21 +77,28 @@ public final class Alarms {
                 }
             } else if (wasRaised) {
                 raised.add(member.number());
+                raisedOnOneSign += showsBothSigns(member) || table.isSuspect(member) ? 0 : 1;
             } else if (!table.isSuspect(member) && !Beat.signalsSeal(observed.signal)) {
-                (observed.isUnanswering() && table.isLate(member) ? withBothSigns : withOneSign).add(member);
+                (showsBothSigns(member) ? withBothSigns : withOneSign).add(member);
             }
         }
         if (!context.bucketHealth().strained(context.now())) {
             raise(withBothSigns, raised);
-            if (withOneSign.size()
+            int doubtful = withOneSign.size() + raisedOnOneSign;
+            Duration room = FORGIVEN_IN.multipliedBy(MOST_UNFORGIVEN - Math.min(doubtful, ALWAYS_FEW));
+            if (doubtful
                             <= Math.max(ALWAYS_FEW, FEW * roster.members().size())
-                    && allForgivenAt.isBefore(context.now().plus(FORGIVEN_IN.multipliedBy(MOST_UNFORGIVEN - 1)))) {
+                    && allForgivenAt.isBefore(context.now().plus(room))) {
                 raise(withOneSign, raised);
             }
         }
         boolean anyIsNew = !alarm.raised().containsAll(raised);
         alarm = new Alarm(raised, unanswering);
         return anyIsNew || anyWasFalse;
+    }
+
+    private boolean showsBothSigns(Member member) {
+        return table.of(member.box()).isUnanswering() && table.isLate(member);
     }
 
     /** Only a box's latest beat says which of its slots are awake, and who keeps their images. */
