@@ -615,7 +615,8 @@ public final class Holding implements Tenure {
                         leaving,
                         binding,
                         ownership.self().box(),
-                        ownership.follower().storeNow()));
+                        ownership.follower().storeNow(),
+                        unaskedWakes::lastTimeToStore));
     }
 
     private void store(Binding next, Job job) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -18,6 +19,7 @@ import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.FailedStarts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which apps of one holding do not start, or find no room. The boxes on which an app did not start travel with it, and are cleared
@@ -148,7 +150,7 @@ final class StartFailures {
     }
 
     /** What the binding is to say once these apps have left this box. */
-    SortedMap<AppId, FailedStarts> onLeaving(Predicate<AppId> leaving, Binding binding, String box, StoreTime now) {
+    SortedMap<AppId, FailedStarts> onLeaving(Predicate<AppId> leaving, Binding binding, String box, StoreTime now, Function<AppId, @Nullable StoreTime> due) {
         var all = new TreeMap<>(binding.failedStarts());
         all.keySet().removeAll(recovered);
         failing.forEach((id, app) -> {
@@ -162,7 +164,8 @@ final class StartFailures {
                                 app.app().name(),
                                 boxes.subList(Math.max(0, boxes.size() - MOST_BOXES_REMEMBERED), boxes.size()),
                                 now,
-                                app.version()));
+                                app.version(),
+ due.apply(id)));
             }
         });
         return all;

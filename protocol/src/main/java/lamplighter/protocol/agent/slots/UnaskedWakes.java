@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Backoff;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -63,7 +64,8 @@ final class UnaskedWakes {
             AppRef app,
             Definition definition,
             StoreTime plannedAt,
-            @Nullable StoreTime due) {}
+            @Nullable StoreTime due,
+            @Nullable StoreTime lastTime) {}
 
     private static final class Sleeper {
         final AppRef app;
@@ -74,6 +76,10 @@ final class UnaskedWakes {
 
         @Nullable
         StoreTime due;
+
+        /** The last that it was woken for on this box. */
+        @Nullable
+        StoreTime lastTime;
 
         @Nullable
         Route route;
@@ -120,7 +126,7 @@ final class UnaskedWakes {
     List<Saved> save() {
         return sleepers.values().stream()
                 .filter(sleeper -> sleeper.schedule != null)
-                .map(sleeper -> new Saved(sleeper.app, sleeper.definition, sleeper.plannedAt, sleeper.due))
+                .map(sleeper -> new Saved(sleeper.app, sleeper.definition, sleeper.plannedAt, sleeper.due, sleeper.lastTime))
                 .toList();
     }
 
@@ -133,9 +139,18 @@ final class UnaskedWakes {
                     saved.definition().schedule().map(Schedule::parse).orElse(null);
             sleeper.plannedAt = saved.plannedAt();
             sleeper.due = saved.due();
+            sleeper.lastTime = saved.lastTime();
             sleepers.put(saved.app().id(), sleeper);
             owesScan = true;
         }
+    }
+
+    /** For {@link FailedStarts#due}. */
+    @Nullable
+    StoreTime lastTimeToStore(AppId app) {
+        Sleeper sleeper = sleepers.get(app);
+        StoreTime last = sleeper == null ? null : sleeper.lastTime;
+        return ownership.roster().format() == Format.NEWEST ? Objects.requireNonNullElse(last, FailedStarts.NO_TIME) : null;
     }
 
     /** Call it whenever the binding or the holding's phase may have changed. */
@@ -183,12 +198,9 @@ final class UnaskedWakes {
         HeldApp app = holding.keep(sleeper.route.app());
         if (holding.admit(sleeper.route) != null) {
             if (isTime) {
-                ownership
-                        .apps()
-                        .wakeFor(
-                                app,
-                                requireNonNull(sleeper.schedule).latestBy(now).orElse(now),
-                                WORTH);
+                StoreTime time = requireNonNull(sleeper.schedule).latestBy(now).orElse(now);
+                sleeper.lastTime = time;
+                ownership.apps().wakeFor(app, time, WORTH);
             } else if (resumesJob) {
                 ownership.apps().wake(app, Want.SCHEDULE, WORTH);
             }
@@ -266,13 +278,11 @@ final class UnaskedWakes {
                 sleeper.schedule = definition.schedule().map(Schedule::parse).orElse(null);
                 sleeper.plan(ownership.follower().storeClock(), isNew ? Duration.ZERO : CATCH_UP);
                 FailedStarts failed = binding.failedStarts().get(id);
-                // Its last box may have tried for longer than a time is made up for. A result from the future shows a
-                // step back of the
-                // store's clock, and the latest time by that clock is then an old one.
+                // Its last box may have tried for longer than a time is made up for.
                 if (!isNew
                         && sleeper.schedule != null
                         && failed != null
-                        && (job == null || !job.due().since(sleeper.plannedAt).isPositive())
+                        && sleeper.schedule.latestBy(sleeper.plannedAt).filter(failed::mayHaveMissed).isPresent()
                         && sleeper.plannedAt.since(failed.at()).compareTo(CATCH_UP) < 0) {
                     sleeper.due = sleeper.plannedAt;
                 }

@@ -132,6 +132,42 @@ class JobsTest extends Incident {
         assertEnded(Status.FAILED, 1);
     }
 
+    @Test
+    void norForLastYearsIfItHasNoResultAndTheClockHasGoneBack() {
+        sendAwayAfterMinutesOfFetching(() -> fleet.store().table().stepClock(seconds(-600)));
+        runFor(60);
+        assertThat(runs).isEmpty();
+
+        runFor(600);
+
+        assertEnded(Status.SUCCEEDED, 1);
+    }
+
+    @Test
+    void butItDoesForTheTimeThatItsLastBoxSpentMinutesOn() {
+        sendAwayAfterMinutesOfFetching(() -> {});
+        runFor(60);
+
+        assertEnded(Status.SUCCEEDED, 1);
+    }
+
+    private void sendAwayAfterMinutesOfFetching(Runnable meanwhile) {
+        build(3, 1, 1, Settings.DEFAULT, Set.of());
+        var cost = new AppCost(0, Duration.ZERO, Duration.ZERO, Duration.ZERO, seconds(0.1));
+        fleet.setWorkload(new Workload(_ -> cost, _ -> BoxSize.BOUNDLESS, FOR_GOOD));
+        fleet.open();
+        runFor(20);
+        fleet.registry().slow(seconds(100), FOR_GOOD);
+        fleet.registry().goAway(FOR_GOOD);
+        watchRuns();
+        complete(fleet.operator().change(new JobSpec(Release.JOB, 1, 3600, 1).create("job", fleet)));
+        runFor(90);
+        meanwhile.run();
+        fleet.registry().slow(Duration.ZERO, Duration.ZERO);
+        runUntil(() -> !history.binding(history.catalog().app("job").slot()).failedStarts().isEmpty());
+        fleet.registry().goAway(Duration.ZERO);
+    }
+
     private void begin(JobSpec job) {
         open(3, 1);
         create(job);
@@ -139,6 +175,12 @@ class JobsTest extends Incident {
 
     /** Returns once its first run has begun. */
     private void create(JobSpec job) {
+        watchRuns();
+        complete(fleet.operator().change(job.create("job", fleet)));
+        runUntil(() -> !runs.isEmpty());
+    }
+
+    private void watchRuns() {
         fleet.watch(new Observer() {
             @Override
             public void woke(Agent agent, RunTenure app, byte[] state) {
@@ -147,8 +189,6 @@ class JobsTest extends Incident {
                 }
             }
         });
-        complete(fleet.operator().change(job.create("job", fleet)));
-        runUntil(() -> !runs.isEmpty());
     }
 
     private void upgrade(BoxMachine box) {
