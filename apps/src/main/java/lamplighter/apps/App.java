@@ -345,6 +345,7 @@ final class App {
     boolean mayStart() {
         Preparer preparer = host.preparer();
         return mayRun()
+                && !tenure.awaitsTurn()
                 && !box.early.has(tenure.app().id())
                 && (preparer == null || !preparer.isPreparing(tenure.app()));
     }
@@ -636,6 +637,15 @@ final class App {
         return phase instanceof Phase.Serving(WatchedRun run)
                 && run.isReady()
                 && run.definition().version() == definition.version();
+    }
+
+    /** The newest of which its run is a run, or 0 if it has none. */
+    long versionOfRun() {
+        if (!isAwake()) {
+            return 0;
+        }
+        Definition running = run().definition();
+        return (versions.settled().startsAs(running) ? versions.settled() : running).version();
     }
 
     Definition nextVersion() {

@@ -71,7 +71,7 @@ final class AppUsage {
                 app.takesRoom() ? app.demand.uses() : Resources.NONE,
                 app.takesRoom() ? app.demand.startCpu().toMillis() : 0,
                 app.takesRoom() && (app.isStarting() || !app.isAwake()),
-                app.takesRoom() ? tenure.routed() : null,
+                app.takesRoom() ? tenure.routed(app.versionOfRun()) : null,
                 trouble,
                 trouble == null ? null : app.failingFor().toMillis(),
                 app.volume.mark());

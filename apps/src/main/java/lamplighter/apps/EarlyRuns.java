@@ -131,7 +131,7 @@ final class EarlyRuns implements Arrivals.Listener {
 
     private void offer(Expected one, App app) {
         EarlyRun run = review(app);
-        if (run == null || !app.mayRun() || !app.isWanted()) {
+        if (run == null || !app.mayRun() || !app.isWanted() || !app.tenure.takeTurn()) {
             giveUp(one, NOT_NOW);
         } else if (!app.volume.isReadyFor(app.nextVersion())
                 || !Objects.equals(run.volume, app.volume.forRunOf(app.nextVersion()))) {

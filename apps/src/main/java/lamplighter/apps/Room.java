@@ -46,6 +46,8 @@ final class Room {
         STARTED,
         /** Others are stopping for it. */
         SOON,
+        /** It is a suspect, and takes nothing meanwhile. */
+        AWAITS_TURN,
         NO_ROOM
     }
 
@@ -121,7 +123,9 @@ final class Room {
                     : need - free - (app.isReturning() ? slack() / 2 : 0);
             LocalTick now = traffic.now();
             if (lacking <= 0 && noPlaceUntil.isBefore(now)) {
-                if (app.launch(version)) {
+                if (!app.tenure.takeTurn()) {
+                    return Verdict.AWAITS_TURN;
+                } else if (app.launch(version)) {
                     free -= need;
                     awake.add(app);
                     if (isBounded()) {

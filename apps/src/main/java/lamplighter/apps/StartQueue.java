@@ -292,6 +292,6 @@ public final class StartQueue {
         } else {
             owedRoom.remove(app);
         }
-        return verdict != Room.Verdict.NO_ROOM;
+        return verdict == Room.Verdict.STARTED || verdict == Room.Verdict.SOON;
     }
 }

@@ -77,8 +77,8 @@ public interface AppTenure {
         return false;
     }
 
-    /** What the latest of its routes said. */
-    default @Nullable Routed routed() {
+    /** What the latest of its routes said, for a run of that version. */
+    default @Nullable Routed routed(long version) {
         return null;
     }
 
@@ -97,6 +97,19 @@ public interface AppTenure {
      */
     default void readToStart(BooleanSupplier isOnTrial, Consumer<State> reply) {
         readState(reply);
+    }
+
+    /**
+     * Ask when nothing else keeps its run from being launched. A suspect's turn is stored first, and until then the answer is false.
+     * So an app that only waits for its image, or for room, is not blamed for a death.
+     */
+    default boolean takeTurn() {
+        return true;
+    }
+
+    /** Whether {@link #takeTurn} has been asked, and would still refuse. */
+    default boolean awaitsTurn() {
+        return false;
     }
 
     /** Whether {@link #readToStart} has been waiting for the bucket for that long. While it is put off, it waits for no bucket. */

@@ -40,6 +40,11 @@ final class HeldApp implements AppTenure {
     private volatile @Nullable Route latest;
     private volatile @Nullable LocalTick readyAt;
     private volatile @Nullable LocalTick readingSince;
+
+    /** When its start began, while that needs a turn. */
+    private volatile @Nullable LocalTick turnOwedSince;
+
+    private volatile boolean awaitsTurn;
     private volatile @Nullable JobResult lastJob;
     private volatile long strayedVersion = -1;
     private volatile boolean admits = true;
@@ -110,7 +115,33 @@ final class HeldApp implements AppTenure {
     @Override
     public void readToStart(BooleanSupplier isOnTrial, Consumer<State> reply) {
         readyAt = null;
+        turnOwedSince = null;
         ownership.startGate().read(this, isOnTrial, reply);
+    }
+
+    void owesTurn(@Nullable LocalTick since) {
+        turnOwedSince = since;
+    }
+
+    @Override
+    public boolean takeTurn() {
+        LocalTick since = turnOwedSince;
+        if (since != null && !awaitsTurn) {
+            awaitsTurn = true;
+            ownership
+                    .context()
+                    .scheduler()
+                    .execute(() -> ownership.trials().awaitTurn(this, since, () -> {
+                        turnOwedSince = null;
+                        awaitsTurn = false;
+                    }));
+        }
+        return since == null;
+    }
+
+    @Override
+    public boolean awaitsTurn() {
+        return awaitsTurn && turnOwedSince != null;
     }
 
     /** The read of {@link #readToStart}, once nothing puts it off. */
@@ -355,13 +386,13 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
-    public @Nullable Routed routed() {
+    public @Nullable Routed routed(long version) {
         Route route = latest;
         LocalTick ready = readyAt;
         long age = ready == null
                 ? 0
                 : Math.min(ownership.context().now().since(ready).toSeconds(), DeathChain.LONGEST_GAP.toSeconds());
-        return route == null ? null : Routed.by(route, holding.binding(), (int) age);
+        return route == null ? null : Routed.by(route, holding.binding(), (int) age, version);
     }
 
     void admitted(Route route) {

@@ -44,6 +44,9 @@ final class Inquest {
     /** How many seconds each app had been running at the last death, or 0 if only its name is known. */
     private final Map<AppId, Integer> ages = new HashMap<>();
 
+    /** Those of them that had become ready. The others may have been waiting for their images. */
+    private final Set<AppId> seenToRun = new HashSet<>();
+
     /** When each app that was tried here became ready. */
     private final Map<AppId, LocalTick> beganAt = new HashMap<>();
 
@@ -135,7 +138,7 @@ final class Inquest {
      * before it is ready may have come before it ran at all. That counts only if the last death was in its turn too.
      */
     boolean wouldBeToBlame(AppId app) {
-        return stored().among().contains(app) || (beganAt.containsKey(app) && ages.containsKey(app));
+        return stored().among().contains(app) || (beganAt.containsKey(app) && seenToRun.contains(app));
     }
 
     /**
@@ -228,13 +231,17 @@ final class Inquest {
                             .map(beat -> beat.load().apps());
                     found.map(Beat::replaced)
                             .filter(replaced -> replaced.incarnation().equals(last.incarnation()))
-                            .ifPresent(replaced -> replaced.awake().forEach(app -> ages.put(app, 0)));
+                            .ifPresent(replaced -> seenToRun.addAll(replaced.awake()));
+                    seenToRun.forEach(app -> ages.put(app, 0));
                     awaitsBeat = false;
                     beatIsLost = awake.isEmpty();
                     for (AppLoad app : awake.orElse(List.of())) {
                         Routed routed = app.routed();
                         if (routed != null && app.id() != null && app.slot() == holding.slot()) {
                             ages.put(app.id(), routed.age());
+                            if (!app.starting()) {
+                                seenToRun.add(app.id());
+                            }
                         }
                     }
                     holding.proceed();

@@ -21,6 +21,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Readiness;
@@ -391,14 +392,15 @@ final class Preparation {
                         : routed.toward(fetch.app(), claimed).generation(),
                 binding.rider(roster).isPresent()
                         || (owner != null && roster.longestRideOf(owner).isPositive()),
-                isRisky(fetch, roster));
+                isRisky(fetch, state.definition(), roster));
     }
 
     /** An heir that died of an early run would be in no slot's chain of deaths, and would pass for chance. */
-    private boolean isRisky(Fetch fetch, Roster roster) {
+    private boolean isRisky(Fetch fetch, Definition next, Roster roster) {
         Routed routed = fetch.load().routed();
         StoreTime now = ownership.follower().storeNow();
         return routed == null
+                || routed.version() != next.version()
                 || routed.age() < Spans.seconds(Spans.max(roster.timings().lease(), Inquest.SHORTEST_TURN))
                 || roster.isOpenToAll(fetch.binding().slot())
                 || fetch.binding().suspicion().wouldConcern(fetch.app().id(), fetch.inheritance().from, roster, now);

@@ -150,7 +150,12 @@ final class StartFailures {
     }
 
     /** What the binding is to say once these apps have left this box. */
-    SortedMap<AppId, FailedStarts> onLeaving(Predicate<AppId> leaving, Binding binding, String box, StoreTime now, Function<AppId, @Nullable StoreTime> due) {
+    SortedMap<AppId, FailedStarts> onLeaving(
+            Predicate<AppId> leaving,
+            Binding binding,
+            String box,
+            StoreTime now,
+            Function<AppId, @Nullable StoreTime> due) {
         var all = new TreeMap<>(binding.failedStarts());
         all.keySet().removeAll(recovered);
         failing.forEach((id, app) -> {
@@ -165,7 +170,7 @@ final class StartFailures {
                                 boxes.subList(Math.max(0, boxes.size() - MOST_BOXES_REMEMBERED), boxes.size()),
                                 now,
                                 app.version(),
- due.apply(id)));
+                                due.apply(id)));
             }
         });
         return all;

@@ -15,8 +15,9 @@ import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 
 /**
- * Every start begins by reading the app's state, and this keeps the answer back while the app should wait: for its turn as a
- * suspect, or because it may not run here and is on its way to a box where it may. Its requests wait too, and do not fail.
+ * Every start begins by reading the app's state, and this keeps the answer back while the app may not run here and is on its
+ * way to a box where it may. Its requests wait too, and do not fail. A suspect is marked, to {@linkplain AppTenure#takeTurn take its
+ * turn} before it is launched.
  *
  * <p>An app whose slot lacks its constraint is moved. That mends a race in dealing, a lost roster and an interrupted command alike.
  */
@@ -58,16 +59,15 @@ final class StartGate {
         // What is known against the stored version says nothing of one that is being deployed.
         if (!isForDeploy.getAsBoolean()
                 && app.tenure().inquest().mayConcern(app.app().id())) {
-            context.scheduler()
-                    .execute(() -> ownership.trials().awaitTurn(app, () -> {
-                        String objection =
-                                app.tenure().inquest().objectionTo(app.app().id());
-                        if (objection != null) {
-                            reply.accept(new State.HeldBack(objection));
-                        } else {
-                            readInPlace(app, isForDeploy, context.now(), reply);
-                        }
-                    }));
+            context.scheduler().execute(() -> {
+                String objection = app.tenure().inquest().objectionTo(app.app().id());
+                if (objection != null) {
+                    reply.accept(new State.HeldBack(objection));
+                } else {
+                    app.owesTurn(ownership.trials().isOwedTurn(app) ? context.now() : null);
+                    readInPlace(app, isForDeploy, context.now(), reply);
+                }
+            });
         } else {
             readInPlace(app, isForDeploy, context.now(), reply);
         }

@@ -78,17 +78,21 @@ final class Trials {
         this.context = ownership.context();
     }
 
-    /** Runs the task once the app may start, or has been held back or has left. */
-    void awaitTurn(HeldApp app, Runnable start) {
+    boolean isOwedTurn(HeldApp app) {
         Suspect called = onTrial.get(app);
-        if (called != null
-                ? called.runsFrom != null
-                : !app.tenure().inquest().isUntried(app.app().id())) {
+        return called != null
+                ? called.runsFrom == null
+                : app.tenure().inquest().isUntried(app.app().id());
+    }
+
+    /** Runs the task once the app may be launched, or has left. */
+    void awaitTurn(HeldApp app, LocalTick wantedAt, Runnable start) {
+        if (!isOwedTurn(app)) {
             start.run();
             return;
         }
-        (called != null ? called : waiting.computeIfAbsent(app, _ -> new Suspect(app, context.now())))
-                .starts.add(start);
+        Suspect called = onTrial.get(app);
+        (called != null ? called : waiting.computeIfAbsent(app, _ -> new Suspect(app, wantedAt))).starts.add(start);
         if (!ticking) {
             tick();
         }

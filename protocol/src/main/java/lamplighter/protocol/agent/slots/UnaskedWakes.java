@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.kernel.calls.Backoff;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.calls.Backoff;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -126,7 +126,8 @@ final class UnaskedWakes {
     List<Saved> save() {
         return sleepers.values().stream()
                 .filter(sleeper -> sleeper.schedule != null)
-                .map(sleeper -> new Saved(sleeper.app, sleeper.definition, sleeper.plannedAt, sleeper.due, sleeper.lastTime))
+                .map(sleeper ->
+                        new Saved(sleeper.app, sleeper.definition, sleeper.plannedAt, sleeper.due, sleeper.lastTime))
                 .toList();
     }
 
@@ -150,7 +151,9 @@ final class UnaskedWakes {
     StoreTime lastTimeToStore(AppId app) {
         Sleeper sleeper = sleepers.get(app);
         StoreTime last = sleeper == null ? null : sleeper.lastTime;
-        return ownership.roster().format() == Format.NEWEST ? Objects.requireNonNullElse(last, FailedStarts.NO_TIME) : null;
+        return ownership.roster().format() == Format.NEWEST
+                ? Objects.requireNonNullElse(last, FailedStarts.NO_TIME)
+                : null;
     }
 
     /** Call it whenever the binding or the holding's phase may have changed. */
@@ -282,7 +285,10 @@ final class UnaskedWakes {
                 if (!isNew
                         && sleeper.schedule != null
                         && failed != null
-                        && sleeper.schedule.latestBy(sleeper.plannedAt).filter(failed::mayHaveMissed).isPresent()
+                        && sleeper.schedule
+                                .latestBy(sleeper.plannedAt)
+                                .filter(failed::mayHaveMissed)
+                                .isPresent()
                         && sleeper.plannedAt.since(failed.at()).compareTo(CATCH_UP) < 0) {
                     sleeper.due = sleeper.plannedAt;
                 }

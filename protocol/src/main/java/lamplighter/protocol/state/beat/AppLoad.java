@@ -227,7 +227,8 @@ public record AppLoad(
     public AppLoad olderBy(int seconds) {
         Routed later = routed == null
                 ? null
-                : new Routed(routed.catalog(), routed.offset(), routed.age() + seconds, routed.proof());
+                : new Routed(
+                        routed.catalog(), routed.offset(), routed.age() + seconds, routed.proof(), routed.version());
         return new AppLoad(
                 app,
                 id,

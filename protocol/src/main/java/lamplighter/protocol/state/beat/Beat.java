@@ -330,7 +330,7 @@ public record Beat(
     /** What the beat that takes this one's place is to say of it. */
     public @Nullable Replaced asReplaced() {
         List<AppId> awake = load.apps().stream()
-                .filter(app -> app.routed() != null)
+                .filter(app -> app.routed() != null && !app.starting())
                 .map(AppLoad::id)
                 .filter(Objects::nonNull)
                 .toList();

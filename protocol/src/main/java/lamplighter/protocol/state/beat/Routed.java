@@ -14,21 +14,24 @@ import lamplighter.protocol.state.binding.Binding;
  * @param offset as in the app's row of the catalog; 0 if it adds nothing to the slot's generation, and so never will
  * @param age how many seconds its run has been ready
  * @param proof the route's
+ * @param version the newest of which that run is a run. The age says nothing of any other.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"catalog", "offset", "age", "proof"})
+@JsonPropertyOrder({"catalog", "offset", "age", "proof", "version"})
 public record Routed(
         long catalog,
         long offset,
         int age,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) int proof) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int proof,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long version) {
     /** @param binding of the tenure that the route is for */
-    public static Routed by(Route route, Binding binding, int age) {
+    public static Routed by(Route route, Binding binding, int age, long version) {
         return new Routed(
                 route.catalog(),
                 route.generation() > binding.generation() ? route.generation() - binding.claims() : 0,
                 age,
-                route.proof());
+                route.proof(),
+                version);
     }
 
     /** What an edge with that catalog would send to a later owner. The binding's ceiling has covered any raise since. */

@@ -86,8 +86,7 @@ public final class Alarms {
             raise(withBothSigns, raised);
             int doubtful = withOneSign.size() + raisedOnOneSign;
             Duration room = FORGIVEN_IN.multipliedBy(MOST_UNFORGIVEN - Math.min(doubtful, ALWAYS_FEW));
-            if (doubtful
-                            <= Math.max(ALWAYS_FEW, FEW * roster.members().size())
+            if (doubtful <= Math.max(ALWAYS_FEW, FEW * roster.members().size())
                     && allForgivenAt.isBefore(context.now().plus(room))) {
                 raise(withOneSign, raised);
             }

@@ -164,7 +164,9 @@ class JobsTest extends Incident {
         runFor(90);
         meanwhile.run();
         fleet.registry().slow(Duration.ZERO, Duration.ZERO);
-        runUntil(() -> !history.binding(history.catalog().app("job").slot()).failedStarts().isEmpty());
+        runUntil(() -> !history.binding(history.catalog().app("job").slot())
+                .failedStarts()
+                .isEmpty());
         fleet.registry().goAway(Duration.ZERO);
     }
 
