@@ -167,6 +167,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [Campaigns of fresh seeds for 0.6.0](campaigns-0.6.0.md)
 - [The outside cases on 0.6.0](outside-cases-0.6.0.md)
 - [The outside cases on 0.6.1](outside-cases-0.6.1.md)
+- [The flaky tests of 0.6.1](flaky-tests-0.6.1.md)
 - [The tests that 0.6.0 replaced](replaced-tests-0.6.0.md)
 - [The audit of 0.4.0](audit.md)
 - [The release check of 0.4.0](release-check.md)
@@ -192,6 +193,8 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 
 ## Records
 
+- [Fine points of 0.7.0, which the manual leaves out](fine-points.md)
+- [The fixes of 0.6.1, one by one](release-notes-0.6.1.md)
 - [The protocol of 0.6.0, with its numbers](protocol-0.6.0.md)
 - [The limits and thresholds of 0.6.0](limits-0.6.0.md)
 - [The release notes of 0.1.0 to 0.5.0](release-notes-before-0.6.0.md)

@@ -1,7 +1,7 @@
 # The protocol of 0.6.0, with its numbers
 
 A record of the cases and timings as they stood shortly before 0.6.0, for reading beside the other pages here. It is not kept up to date.
-[Internals](../docs/internals.md) has the rules, and the code has today's numbers.
+[The protocol's page](../protocol/README.md) has the rules, and the code has today's numbers.
 
 ## One failover
 
@@ -193,7 +193,7 @@ seen to beat, and another has written the mark.
 `Timings` holds every period, and `Deadlines` adds them up along the slowest path. The wardens die, and so does the box that takes over.
 Further deaths among them add nothing. In seconds from the last stored beat, with default settings and 8,192 slots:
 
-[Internals](../docs/internals.md#the-deadlines-as-a-sum) has the table.
+[The protocol's page](../protocol/README.md#the-deadlines-as-a-sum) has the table.
 
 On a sound bucket the store's clock has also stepped, so each beat must be watched for its whole lease. In a brown-out every lease is 20 s, and a tenth of the calls fail.
 Claims take the longer of their requests and their bytes: 12 KiB each way, at 50 MB/s for each survivor. Heirs that die as they claim are not in the sum: see standbys.

@@ -1,6 +1,6 @@
 # K20: a third of 3,000 boxes are replaced late in a brown-out (shows in few draws)
 
-**Found by** the [sum of the deadlines](../../docs/internals.md#the-deadlines-as-a-sum), which gives 45 s and 83 s. Two simulated incidents at a tenth of the size had kept both deadlines.
+**Found by** the [sum of the deadlines](../../protocol/README.md#the-deadlines-as-a-sum), which gives 45 s and 83 s. Two simulated incidents at a tenth of the size had kept both deadlines.
 
 **How it shows.** The full size was then simulated: a site and the wardens die 32 s into a brown-out that also fails a tenth of the calls. It was worse than the sum. Each row is one draw.
 

@@ -106,7 +106,7 @@ class DeadlinesTest {
 
     @Test
     void theDocsShowTheSum() throws IOException {
-        String docs = Files.readString(Path.of("../docs/internals.md"));
+        String docs = Files.readString(Path.of("README.md"));
         List<Deadlines> fleets = List.of(of(Settings.DEFAULT, 600, SLOTS), of(Settings.DEFAULT, 3000, SLOTS));
         var rows = new ArrayList<String>();
         for (Deadlines.Step step : Deadlines.Step.values()) {
