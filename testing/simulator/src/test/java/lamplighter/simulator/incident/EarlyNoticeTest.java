@@ -14,6 +14,8 @@ import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.Observer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve boxes have six busy apps each. A box beats every 1.5 s, and its lease is 7.2 s. */
 class EarlyNoticeTest extends ImageIncident {
@@ -24,6 +26,7 @@ class EarlyNoticeTest extends ImageIncident {
 
     @BeforeEach
     void open() {
+        noticedAt.clear();
         openWithImages(12, 12 * APPS_A_BOX, 12 * APPS_A_BOX, Settings.DEFAULT.withRebalance(false));
         victim = bystanders().getFirst();
         fleet.watch(new Observer() {
@@ -120,6 +123,16 @@ class EarlyNoticeTest extends ImageIncident {
         runFor(90);
 
         assertThat(noticedAt).hasSizeLessThanOrEqualTo(3 * APPS_A_BOX);
+    }
+
+    /** In these timings it finds them silent two by two. */
+    @ParameterizedTest
+    @ValueSource(longs = {4, 11})
+    void evenIfItsReportsComeInTurn(long timing) {
+        seed = timing;
+        open();
+
+        anEdgeThatIsCutFromMostBoxesRaisesFew();
     }
 
     @Test
