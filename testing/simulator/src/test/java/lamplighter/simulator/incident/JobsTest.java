@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.JobResult;
@@ -12,9 +13,11 @@ import lamplighter.protocol.state.app.JobResult.Status;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Agent;
+import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.BoxSize;
+import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.JobSpec;
 import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.Release;
@@ -149,6 +152,26 @@ class JobsTest extends Incident {
         runFor(60);
 
         assertEnded(Status.SUCCEEDED, 1);
+    }
+
+    @Test
+    void aServerThatIsSetWhileAJobHangsServesOnceThatHasTimedOut() {
+        open(3, 1);
+        set(Map.of("image", "shop:NEVER_LISTENS", "schedule", "* * * * *", "job-timeout", "5m"));
+        owner().powerOff();
+        runFor(120);
+        set(Map.of("image", "shop:GOOD"));
+        assertThat(get()).isInstanceOf(Answer.AppFailed.class);
+        long setAt = fleet.world().now();
+
+        everythingIsServed();
+
+        assertThat(secondsSince(setAt)).isBetween(120.0, 300.0);
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    private void set(Map<String, String> keys) {
+        complete(fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.SET, SHOP, keys)));
     }
 
     private void sendAwayAfterMinutesOfFetching(Runnable meanwhile) {
