@@ -13,12 +13,12 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
-from testing.fleet import logs
+from testing.fleet import failures, logs
 from testing.fleet import orphans as reading
 from testing.fleet.orphans import Orphan
 from testing.fleet.profiles import Profile
 
-SLOWEST_SHOWN = 4
+SLOWEST_SHOWN = 3
 WARNINGS_SHOWN = 3
 SHOWN = ["notice", "image", "fetch", "claim", "volume", "run", "open", "load", "adopt", "answer", "save"]
 CLASSES: dict[str, Callable[[Profile], bool]] = {
@@ -44,6 +44,7 @@ def main() -> None:
             for one in slowest_first(orphans):
                 print(_timeline(one), *(f"  {at:6.2f} {text}" for at, text in one.log), sep="\n", file=file)
         pooled += orphans
+        conditions += failures.worst(record, orphans)
         warned = logs.warnings(record).most_common(WARNINGS_SHOWN)
         conditions += [*(f"warned {count} times: {text}" for text, count in warned), _conditions(record, report)]
     print(*_figures(pooled), *conditions, sep="\n")

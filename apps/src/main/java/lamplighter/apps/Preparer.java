@@ -66,6 +66,8 @@ public final class Preparer {
         default void keep(List<String> digests) {}
     }
 
+    private record Lane(String source, Urgency urgency) {}
+
     private static final class Job {
         final Notice notice;
         Consumer<Optional<String>> ended;
@@ -88,6 +90,10 @@ public final class Preparer {
             return notice.planned() ? Urgency.PLANNED : Urgency.ORPHAN;
         }
 
+        Lane lane() {
+            return new Lane(definition().imageSource(), urgency());
+        }
+
         int perMinute() {
             return notice.load().perMinute();
         }
@@ -106,9 +112,9 @@ public final class Preparer {
     // Both go by the image's source, so that a registry which hangs holds up no other's images.
     private final Map<String, Deque<Runnable>> deploys = new LinkedHashMap<>();
     private final Multiset<String> fetching = HashMultiset.create();
+    private final Multiset<String> forOrphans = HashMultiset.create();
 
     private @Nullable StartQueue starts;
-    private int fetchesForOrphans;
     private Timer nextTurn = Timer.NONE;
 
     /**
@@ -125,7 +131,7 @@ public final class Preparer {
     }
 
     private boolean hasOrphans() {
-        return fetchesForOrphans > 0 || requireNonNull(starts).hasOrphans();
+        return !forOrphans.isEmpty() || requireNonNull(starts).hasOrphans();
     }
 
     ImageReserve reserve() {
@@ -242,16 +248,21 @@ public final class Preparer {
 
     /** Of those that may begin now. */
     private @Nullable Job busiest(StartQueue turns) {
-        Map<String, Boolean> hasPlace = new HashMap<>();
+        Map<Lane, Boolean> hasPlace = new HashMap<>();
         return queued.values().stream()
                 .filter(job -> job.awaitsTurn && !isPreparing(job.app()))
-                .filter(job -> hasPlace.computeIfAbsent(
-                        job.definition().imageSource(),
-                        source -> step == null
-                                ? turns.cores().mayFetch(source, fetching.count(source))
-                                : turns.mayPrepare(source, fetching.count(source))))
+                .filter(job -> hasPlace.computeIfAbsent(job.lane(), lane -> hasPlace(lane, turns)))
                 .min(Comparator.comparing(Job::urgency).thenComparingInt(job -> -job.perMinute()))
                 .orElse(null);
+    }
+
+    /** An orphan's image waits for no less urgent one, since the guard gives it the right of way. */
+    private boolean hasPlace(Lane lane, StartQueue turns) {
+        String source = lane.source();
+        if (step != null) {
+            return turns.mayPrepare(source, fetching.count(source));
+        }
+        return turns.cores().mayFetch(source, (lane.urgency() == Urgency.ORPHAN ? forOrphans : fetching).count(source));
     }
 
     private void run(Job job) {
@@ -259,9 +270,9 @@ public final class Preparer {
         LocalTick began = traffic.now();
         fetching.add(job.definition().imageSource());
         int forOrphan = job.urgency() == Urgency.ORPHAN ? 1 : 0;
-        fetchesForOrphans += forOrphan;
+        forOrphans.add(job.lane().source(), forOrphan);
         Consumer<Optional<String>> ended = failure -> {
-            fetchesForOrphans -= forOrphan;
+            forOrphans.remove(job.lane().source(), forOrphan);
             running.remove(app, job);
             if (failure.isPresent()) {
                 end(job, failure.get());

@@ -3,12 +3,20 @@ package lamplighter.apps;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lamplighter.apps.TestBox.TestApp;
+import lamplighter.protocol.agent.slots.ImageLookup;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.state.app.AppImage;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.beat.Cost;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +126,31 @@ class OrphanStartsTest {
 
             assertThat(keeper.isExpected).isEqualTo(hasVolume);
         }
+    }
+
+    @Test
+    void anOrphansImageWaitsForNoPlannedMoves() {
+        var begun = new ArrayList<Urgency>();
+        var images = new Preparer.Fetch() {
+            @Override
+            public void fetch(AppRef app, Definition version, Urgency urgency, Consumer<ImageLookup.Found> resolved, Consumer<Optional<String>> ended) {
+                begun.add(urgency);
+            }
+
+            @Override
+            public void look(AppRef app, Definition version, Consumer<Boolean> isAtHand) {
+                isAtHand.accept(false);
+            }
+        };
+        var preparer = new Preparer(null, images, Duration.ZERO, box.clock, new AppEvents() {});
+        preparer.takeTurnsWith(box.starts);
+        for (int i = 0; i <= 20; i++) {
+            Notice of = TestBox.notice(box.app("" + i).app(), definition(1, "image", "one.example/" + i), 1);
+            boolean planned = i < 20;
+            preparer.prepare(new Notice(of.app(), of.from(), planned, of.load(), of.state(), of.binding(), 1, false, false), _ -> {});
+        }
+
+        assertThat(begun).hasSizeLessThan(20).endsWith(Urgency.ORPHAN);
     }
 
     private TestApp orphan(String name, int perMinute, double startCpu) {

@@ -71,7 +71,7 @@ final class TestBox implements Machine, Tenure, Gate {
     long mostUsed;
     List<String> imageFolders = List.of();
 
-    private final Scheduler clock = world.machine("box");
+    final Scheduler clock = world.machine("box");
     final StartQueue starts = new StartQueue(this, clock);
     private final Map<String, TestApp> byName = new HashMap<>();
     private double idle = 1;

@@ -150,7 +150,13 @@ public final class Loads {
         return standingHeirIn(ofHeir(roster, slot), slot);
     }
 
-    /** The same, or else by the word of another box, such as an owner that has yet to hand the slot over or has just done so. */
+    /** Whether the slot's heir runs apps from images, for which it has named standing heirs. */
+    boolean hasImages(Roster roster, int slot) {
+        Readiness readiness = ofHeir(roster, slot).readiness();
+        return readiness != null && !readiness.standingHeirs().isEmpty();
+    }
+
+    /** As {@link #standingHeirOf}, or else by the word of another box, such as an owner that has yet to hand the slot over or has just done so. */
     int anyStandingHeirOf(Roster roster, int slot) {
         return Stream.concat(Stream.of(ofHeir(roster, slot)), byMember.values().stream())
                 .mapToInt(load -> standingHeirIn(load, slot))

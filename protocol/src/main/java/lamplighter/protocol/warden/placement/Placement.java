@@ -209,6 +209,9 @@ public final class Placement {
         // A box that is drained fills those that have come back empty, so that a deploy moves each app once.
         boolean dark = heir == null || fitness.overdue().contains(heir.number());
         int best = byLoad(need, dark, among, open);
+        if (dark && best >= 0 && need.isAwake() && loads.hasImages(roster, need.slot())) {
+            best = orOneWithLayers(best, need, among, open);
+        }
         // A box that has the images starts sooner than any that must fetch them, and the registry may be down.
         int standing = among.indexOf(
                 dark
@@ -222,6 +225,20 @@ public final class Placement {
                         && !(dark && isTooBusyFor(need, among.seats.get(standing), among.seats.get(best)))
                 ? standing
                 : dark ? orKeeperOfCopy(best, need, among, open) : best;
+    }
+
+    /** A box that has just come empty lacks the base layers too. It is worth their fetch only once the others' starts queue for as long. */
+    private int orOneWithLayers(int best, Need need, Shares among, IntPredicate open) {
+        if (!among.seats.get(best).isBare()) {
+            return best;
+        }
+        int other = byLoad(need, true, among, open.and(box -> !among.seats.get(box).isBare()));
+        return other >= 0
+                        && graveConcerns(need, among, other) <= graveConcerns(need, among, best)
+                        && among.seats.get(other).startsEndWith(need.cost())
+                                <= among.seats.get(best).startsEndWith(need.cost()) + A_FETCH_MILLIS
+                ? other
+                : best;
     }
 
     /** A copy of the binding saves one read, and evening the fleet out afterwards would cost more. So its keeper only wins ties. */

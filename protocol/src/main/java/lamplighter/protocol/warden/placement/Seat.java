@@ -192,6 +192,11 @@ final class Seat {
         return measure.of(use) - measure.of(idle) > LIMIT.most(measure) * measure.of(limits);
     }
 
+    /** Whether its apps take under half of the memory that is due to it. */
+    boolean isBare() {
+        return 2 * use.mebibytes() < due.mebibytes();
+    }
+
     /** Whether it is well under its due of memory and CPU, where that is more than a trifle. */
     boolean isHungry() {
         return Stream.of(Measure.MEMORY, Measure.CPU)

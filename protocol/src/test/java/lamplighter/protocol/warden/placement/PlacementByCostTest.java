@@ -91,6 +91,19 @@ class PlacementByCostTest {
     }
 
     @Test
+    void anOrphanWhoseStandingHeirIsGoneGoesToABoxThatHasLayers() {
+        var fleet = new ModelFleet(placed(12, 48));
+        Roster roster = fleet.roster;
+        IntStream.range(0, 48).filter(slot -> roster.heirNumber(slot) != 2).forEach(slot -> fleet.run(slot, 200, 5));
+        int[] orphans = IntStream.range(0, 48).filter(slot -> roster.heirNumber(slot) == 1).toArray();
+        IntStream.of(orphans).forEach(slot -> fleet.standingHeirs.put(slot, 99));
+
+        fleet.change(leaving(roster, List.of(roster.member(1))));
+
+        assertThat(IntStream.of(orphans).map(fleet.roster::heirNumber)).isNotEmpty().doesNotContain(2);
+    }
+
+    @Test
     void aLargeFleetFindsTheOneBoxWithRoom() {
         var fleet = new ModelFleet(placed(600, 600));
         IntStream.range(0, 600).forEach(slot -> fleet.run(slot, fleet.roster.heirNumber(slot) == 77 ? 10 : 2000, 5));
