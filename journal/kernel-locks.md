@@ -43,12 +43,50 @@ Four deaths in a minute take a third of twelve boxes, and fill the rest to over 
 
 The first row's boxes also lost CPU to other work, which the later ones were shielded from. The changes were not measured one by one in the fleet.
 
+## The lock on links, again
+
+With those four changes the full fleet, on a quiet VM, brought all 338 orphans of ten deaths back, at 10.9 s p50 and 37.7 s p99. But starts stood for 10 to 25 s on many boxes at once, and one agent still lost its guard.
+
+On twelve boxes, a probe then waited 1.2 s for the lock on links at each death, with 16 `unshare`s queued. Each notice made one more sandbox, ranked below the busy agent, and each early run had to wait behind those to hold its link.
+
+- Half of the six spare sandboxes are held already, and a notice makes another only when they would not do.
+- A sandbox's network is made at the guard's rank, before it enters its cgroups. It enters the CPU's last, since a starved shell was seen with the lock on cgroups.
+
+| 300 apps on 12 boxes, three deaths | `unshare` seen waiting | the program runs, median | dark p50; p99 |
+|---|---|---|---|
+| Before | 231 times | 2.3 s | 7.8; 13.2 s |
+| After | 2 | 1.6 s | 7.6; 12.4 s |
+
+Each heir there has about 3.5 s of CPU to spend on starts, against 1.6 s in the full fleet, and most misses are on heirs with over 3 s. No bystander's request failed in either run.
+The full fleet then passed, at 9.4 s p50 and 25.5 s p99, with 298 failed requests of bystanders. Why the one guard had stopped answering was not found.
+
+**The drill kills a dead box at once, in its heirs' kernel.** Ending its namespaces held the lock on links for 0.7 s on twelve boxes, mostly while waiting for sysfs's own lock. That may be why the full fleet's programs still began at 4.1 s, and
+some adoptions took 4 s. A real dead box takes no lock of its heirs'.
+
+**A wait for that lock was also a hole in the early runs' seal.** The guard looked at the lease, and then gave two orders that need the lock. Queued datagrams could so leave long after a lapse. They are now released by an ARP reply, which takes no lock,
+straight after a second look (`NextHop`). With the netlink order taken out, `RouterIT` still saw them arrive.
+
 ## Heirs that have just come empty
 
-In that last run the slowest orphans had gone to a box that had replaced a dead one. It needed up to 15 s for the base layers, and 7 s to start its keeper on a busy core. Having been dealt no work, it was every owner's first choice.
+In the run with 156 apps, the slowest orphans had gone to a box that had replaced a dead one. It needed up to 15 s for the base layers, and 7 s to start its keeper on a busy core. Having been dealt no work, it was every owner's first choice.
 
 - Where most takers are ready for other slots of an owner's, a slot with no heir goes to one of those. A newcomer gets its share when the owner evens out, and the last heir keeps the images until then.
 - An owner's note says whether an app has a volume, and the heir then starts its keeper.
+- An orphan with no standing heir passes over a box that has under half of its due, until the others' starts queue for 4 s. Its fetch waits for no planned move's. Both came after the last run of the full fleet, whose slowest orphans were such.
+
+## At the peak
+
+These were on a saturated machine, where a relayed request cost the agent about 1 ms.
+
+| run | dark p50 | never back | bystanders' failed requests |
+|---|---|---|---|
+| `small+peak`: 1,600 requests a second, and three deaths | 15.3 s | 2 of 34 | 11,721 |
+| Four boxes at 1,300 a second lose one | 21.7 s | 1 of 8 | 348 |
+| The same, with the apps together weighing as much as the agent while orphans start, and not a quarter | 13.0 s | 0 | 4,840 |
+| Eight boxes at 3,000 a second lose five in turn | 41 s | 97 of 201 probes | 97,256 |
+
+The survivors' cores are full, and the agent, which outranks its apps, takes most. An orphan's fifth of the apps' share is then a twentieth of the core. The heavier weight only moved the loss to bystanders, and was not kept.
+In the last row the hottest app was refused as `overloaded` before any death, and full boxes were later taken for unreachable, which moved all their apps. None of this is mended.
 
 ## Orphans that did not come back in small fleets
 
@@ -56,7 +94,7 @@ In that last run the slowest orphans had gone to a box that had replaced a dead 
 With seed 814095989 and witnesses, an app waited 30 s behind another suspect's turn, and nothing said why. In a run of `small+busy`, one was held back. The first such run had kept no logs, so that it was the same is an inference.
 A box now logs that wait, and the drill's timeline remarks on both.
 
-With the registry down, all 9 orphans of the first death were back within 8.5 s. Of the next two deaths' 22, nine never came back: an image is on two boxes, and no third can get it.
+With the registry down, only [the first death](bugs/second-death-without-a-registry.md) is safe.
 
 ## Options that lost
 
@@ -70,6 +108,7 @@ With the registry down, all 9 orphans of the first death were back within 8.5 s.
 ## Left open
 
 - A kernel before 6.1 cannot give a namespace its own table. Its listings still cost more the more memory the machine has.
-- The guard looks at the lease, and then opens a held link. If the kernel's lock keeps that call waiting until the lease has lapsed, queued datagrams leave late. That was so before.
+- Beside neighbours that compute, orphans get half of the core. `small+busy` gave 8.0 s at p50, and 44% missed their target.
+- `one-base` adopted 5 of 9 early runs. Its one heir's core was the limit, and not the rule that an app must have run for a lease.
 - A box at its memory limit reclaims cached files in the allocating process. That took 7% of the boxes' CPU in a failover, nine tenths of it in asking each cgroup's file systems what they could free.
 - A small image costs about 0.25 s of CPU to fetch, a sixth of it for umoci to start.

@@ -17,6 +17,7 @@ import lamplighter.simulator.fleet.SimulatedFleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nine boxes in three pools have six apps each. The registry is away whenever one of them dies. */
 class StandingHeirsTest extends ImageIncident {
@@ -121,6 +122,20 @@ class StandingHeirsTest extends ImageIncident {
                     bystanders().stream().filter(this::serves).findFirst().orElseThrow()));
             runFor(60);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/second-death-without-a-registry.md", withExceptions = AssertionError.class)
+    void anAppOutlivesTwoBoxesWhileTheRegistryIsAway() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT.withRebalance(false));
+        fleet.registry().goAway(FOR_GOOD);
+
+        for (int deaths = 0; deaths < 2; deaths++) {
+            owner().powerOff();
+            runFor(60);
+        }
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
     @Test
