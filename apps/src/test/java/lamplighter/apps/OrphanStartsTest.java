@@ -133,7 +133,12 @@ class OrphanStartsTest {
         var begun = new ArrayList<Urgency>();
         var images = new Preparer.Fetch() {
             @Override
-            public void fetch(AppRef app, Definition version, Urgency urgency, Consumer<ImageLookup.Found> resolved, Consumer<Optional<String>> ended) {
+            public void fetch(
+                    AppRef app,
+                    Definition version,
+                    Urgency urgency,
+                    Consumer<ImageLookup.Found> resolved,
+                    Consumer<Optional<String>> ended) {
                 begun.add(urgency);
             }
 
@@ -147,7 +152,9 @@ class OrphanStartsTest {
         for (int i = 0; i <= 20; i++) {
             Notice of = TestBox.notice(box.app("" + i).app(), definition(1, "image", "one.example/" + i), 1);
             boolean planned = i < 20;
-            preparer.prepare(new Notice(of.app(), of.from(), planned, of.load(), of.state(), of.binding(), 1, false, false), _ -> {});
+            preparer.prepare(
+                    new Notice(of.app(), of.from(), planned, of.load(), of.state(), of.binding(), 1, false, false),
+                    _ -> {});
         }
 
         assertThat(begun).hasSizeLessThan(20).endsWith(Urgency.ORPHAN);

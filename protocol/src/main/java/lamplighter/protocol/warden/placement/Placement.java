@@ -232,7 +232,8 @@ public final class Placement {
         if (!among.seats.get(best).isBare()) {
             return best;
         }
-        int other = byLoad(need, true, among, open.and(box -> !among.seats.get(box).isBare()));
+        int other =
+                byLoad(need, true, among, open.and(box -> !among.seats.get(box).isBare()));
         return other >= 0
                         && graveConcerns(need, among, other) <= graveConcerns(need, among, best)
                         && among.seats.get(other).startsEndWith(need.cost())

@@ -95,12 +95,16 @@ class PlacementByCostTest {
         var fleet = new ModelFleet(placed(12, 48));
         Roster roster = fleet.roster;
         IntStream.range(0, 48).filter(slot -> roster.heirNumber(slot) != 2).forEach(slot -> fleet.run(slot, 200, 5));
-        int[] orphans = IntStream.range(0, 48).filter(slot -> roster.heirNumber(slot) == 1).toArray();
+        int[] orphans = IntStream.range(0, 48)
+                .filter(slot -> roster.heirNumber(slot) == 1)
+                .toArray();
         IntStream.of(orphans).forEach(slot -> fleet.standingHeirs.put(slot, 99));
 
         fleet.change(leaving(roster, List.of(roster.member(1))));
 
-        assertThat(IntStream.of(orphans).map(fleet.roster::heirNumber)).isNotEmpty().doesNotContain(2);
+        assertThat(IntStream.of(orphans).map(fleet.roster::heirNumber))
+                .isNotEmpty()
+                .doesNotContain(2);
     }
 
     @Test
