@@ -74,6 +74,16 @@ In the run with 156 apps, the slowest orphans had gone to a box that had replace
 - An owner's note says whether an app has a volume, and the heir then starts its keeper.
 - An orphan with no standing heir passes over a box that has under half of its due, until the others' starts queue for 4 s. Its fetch waits for no planned move's. Both came after the last run of the full fleet, whose slowest orphans were such.
 
+## Empty boxes refilled too slowly
+
+With a kernel for each of 30 boxes, the first ten deaths gave 7.3 s at p50, and a tenth of the orphans missed their target. But over 40 deaths, one every 15 s, the fleet decayed: the last ten gave 12 to 30 s, and 17 of 1,449 orphans never came back.
+
+A replacement got one app every 8 s. `Intake` sent the next only once the last had started, and grew no batch that took over 2.5 s, as every container's move does. So balancing made 10 to 47 moves a minute while deaths moved about 130,
+half of the boxes filled to 91%, and orphans then landed ten at a time on the few that had room.
+
+A box that is well under its due is now sent one app after another, as fast as half of its cores could start them, with four for each core on their way. Larger batches were not built, since their starts would queue while visitors wait.
+Balancing still restarts at most a tenth of the apps a minute, which is 90 there.
+
 ## At the peak
 
 These were on a saturated machine, where a relayed request cost the agent about 1 ms.

@@ -14,6 +14,9 @@ import lamplighter.protocol.state.roster.Roster;
  * How many awake apps one box may be sent by moves that can wait (rule 19). It gets a batch, and the next only once those have
  * started. Batches grow while starts are quick, and shrink when they are slow. A box on which no app has answered gets one app.
  *
+ * <p>A container's move takes seconds in which its taker's core idles, so its batches never grow. A box that is well under its due is
+ * therefore sent more while those are on their way, for half of its cores. See journal/kernel-locks.md.
+ *
  * <p>A box on which apps do not start rests, and is then tried with one app again. Each relapse doubles the rest.
  */
 final class Intake {
@@ -26,6 +29,7 @@ final class Intake {
     private static final Duration UNWANTED_AFTER = Duration.ofSeconds(10);
 
     private static final int MOST_FOR_A_CORE = 8;
+    private static final int MOST_UNDER_WAY_FOR_A_CORE = 4;
     private static final Duration FIRST_REST = Duration.ofMinutes(1);
     private static final int MOST_DOUBLINGS = 6;
 
@@ -35,6 +39,10 @@ final class Intake {
     private int size = 1;
     private int room;
     private LocalTick closedUntil = LocalTick.LONG_AGO;
+    private int cores = 1;
+
+    /** When half of its cores would be done with the starts that it has been sent. */
+    private LocalTick busyUntil = LocalTick.LONG_AGO;
 
     private List<AppId> failed = List.of();
     private LocalTick restsUntil = LocalTick.LONG_AGO;
@@ -51,6 +59,8 @@ final class Intake {
         failed = seat.doubted ? load.starts().failed() : List.of();
 
         boolean trusted = seat.proven && !seat.doubted;
+        boolean isFilling = trusted && seat.isHungry() && !seat.isBusy();
+        cores = seat.cores();
         batch.removeIf(slot -> slot >= roster.slots() || roster.heirNumber(slot) != seat.member.number());
         if (!batch.isEmpty()) {
             List<SlotLoad> arrived = load.usage().slots().stream()
@@ -64,13 +74,20 @@ final class Intake {
             } else if (started && took.compareTo(UNWANTED_AFTER) >= 0) {
                 size *= 2;
                 batch.clear();
+            } else if (isFilling) {
+                arrived.stream().filter(slot -> slot.starting() == 0).forEach(slot -> batch.remove(slot.slot()));
             }
         }
         size = seat.doubted ? 1 : Math.clamp(size, seat.proven ? seat.cores() : 1, MOST_FOR_A_CORE * seat.cores());
-        room = !batch.isEmpty() || isResting(now) || now.isBefore(closedUntil)
+        boolean takesAnother = isFilling
+                && batch.size() < MOST_UNDER_WAY_FOR_A_CORE * cores
+                && load.usage().starting() <= cores
+                && !now.isBefore(busyUntil);
+        room = isResting(now) || now.isBefore(closedUntil)
                 ? 0
-                : size - load.usage().starting();
+                : batch.isEmpty() ? size - load.usage().starting() : takesAnother ? 1 : 0;
         sent = batch.isEmpty() ? 0 : sent;
+        busyUntil = batch.isEmpty() ? LocalTick.LONG_AGO : busyUntil;
     }
 
     boolean isResting(LocalTick now) {
@@ -95,6 +112,7 @@ final class Intake {
     void take(Need need, boolean awaited, LocalTick now) {
         if (awaited && need.app() == null) {
             inherit(need.slot(), now);
+            busyUntil = busyUntil.orLater(now).plus(Duration.ofMillis(2 * Seat.startMillis(need.cost()) / cores));
         } else if (awaited) {
             closedUntil = now.plus(SLOW); // Nothing says yet which slot it will come in.
         }

@@ -138,6 +138,19 @@ class StandingHeirsTest extends ImageIncident {
         assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
+    /** At one move after another, it would take two minutes. */
+    @Test
+    void anEmptyBoxIsSentAppsWhileOthersAreOnTheirWay() {
+        openWithImages(3, 80, 80, Settings.DEFAULT);
+        BoxMachine empty = fleet.addBox(owner().pool(), 1);
+
+        runFor(45);
+
+        assertThat(runsOn(empty)).hasSizeGreaterThanOrEqualTo(16);
+        assertThat(failures).isEmpty();
+        assertThat(longestWait).isLessThan(2);
+    }
+
     @Test
     void boxesThatJoinTakeAShare() {
         openWithImages(3, 18, 18, Settings.DEFAULT.withRebalance(false));
