@@ -89,5 +89,4 @@ shared layers nor early runs. With 75 it gave 10.29 and 15.53 s, and 682 request
 
 - 100 deaths, volumes over 512 MiB, and any finished run with volumes over 158 MiB
 - The full fleet with witnesses, with 0.6.1, or with a lost site. 0.6.1 unpacks each image whole, which would take about 150 GB.
-- The variants `busy`, `peak` and `no-registry`, which have never been run
 - Whether an earlier p99 of 19.7 s with tiny images, and a growth in descriptors, were real
