@@ -86,7 +86,9 @@ final class LogbookFile implements Logbook {
         return text(root.resolve("proc/1/stat"))
                 .map(stat ->
                         Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[19]))
-                .filter(started -> started > 0) // A sandbox may say 0 of every process.
+                // A sandbox may say 0 of every process. In a time namespace, a start before the clock's 0 shows as a
+                // huge number.
+                .filter(started -> started > 0 && started < Long.MAX_VALUE / JIFFY.toNanos())
                 .map(started -> new LocalTick(JIFFY.multipliedBy(started + 1).toNanos()))
                 .orElseGet(BootClock::now);
     }

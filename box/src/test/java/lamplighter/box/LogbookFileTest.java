@@ -45,6 +45,14 @@ class LogbookFileTest {
     }
 
     @Test
+    void aFirstProcessThatIsOlderThanTheClockCountsAsJustStarted() throws IOException {
+        write("proc/1/stat", "1 (init) S 0 1 1 0 -1 4194560 1 2 3 4 5 6 7 8 20 0 1 0 1844674404416 1000 100");
+        LocalTick before = BootClock.now();
+
+        assertThat(found().bootBegan().nanos()).isGreaterThanOrEqualTo(before.nanos());
+    }
+
+    @Test
     void aTimeNamespaceIsAnotherBoot() throws IOException {
         write("proc/self/timens_offsets", "boottime 3600 0");
 
