@@ -187,6 +187,34 @@ class RouterIT {
     }
 
     @Test
+    void oneThatHasGivenUpSinceTheLastLookIsNotLetOut() throws IOException {
+        Container shop = container(router());
+        shop.link().setReach(Reach.HELD);
+        try (SocketChannel connection = shop.network().inside(SocketChannel::open)) {
+            connection.configureBlocking(false);
+            connection.connect(DATABASE);
+            assertThat(shop.link().hasGivenUp()).isFalse();
+        }
+
+        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN)).hasMessageContaining("gave up");
+    }
+
+    @Test
+    void aConnectionThatIsAnsweredWasNotGivenUp() throws IOException {
+        Container shop = container(router());
+        shop.link().setReach(Reach.HELD);
+        SocketChannel connection = keep(shop.network().inside(SocketChannel::open));
+        connection.configureBlocking(false);
+        connection.connect(DATABASE);
+        assertThat(shop.link().hasGivenUp()).isFalse();
+
+        shop.link().setReach(Reach.OPEN);
+
+        accept();
+        assertThat(shop.link().hasGivenUp()).isFalse();
+    }
+
+    @Test
     void aCutFreesAllThatTheRunHeldAndItsPeerIsResetThoughItWasAway() throws IOException {
         Container shop = container(router());
         Socket app = connect(shop, DATABASE, MILLIS);

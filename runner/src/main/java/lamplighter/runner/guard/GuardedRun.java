@@ -74,7 +74,7 @@ final class GuardedRun implements LiveRun {
     private final ServerProcess server = new ServerProcess();
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
-    private Phase phase = Phase.RUNNING;
+    private volatile Phase phase = Phase.RUNNING;
     private Ending ending = Ending.other("stopped");
     private @Nullable Enclosure enclosure;
     private @Nullable OwnNetwork network;
@@ -170,9 +170,10 @@ final class GuardedRun implements LiveRun {
         return released;
     }
 
+    /** Also while its opening waits for the kernel. */
     private void watchWhileHeld() {
         endIfItGaveUp();
-        if (reach == Reach.HELD && !isKilled()) {
+        if (!released.isDone()) {
             thread.after(HELD_LOOK_GAP, this::watchWhileHeld);
         }
     }
@@ -180,7 +181,7 @@ final class GuardedRun implements LiveRun {
     /** It has met a failure that a start at the right time would not have met, and might go on without its database. */
     private void endIfItGaveUp() {
         try {
-            if (network != null && reach == Reach.HELD && !isKilled() && network.hasGivenUp()) {
+            if (network != null && !released.isDone() && network.hasGivenUp()) {
                 ended(Ending.interrupted("it gave up waiting for the network"));
             }
         } catch (IOException e) {
@@ -190,7 +191,6 @@ final class GuardedRun implements LiveRun {
 
     void setReach(Reach next, BooleanSupplier areAppsFrozen) {
         isFrozen = areAppsFrozen;
-        endIfItGaveUp();
         if (isKilled() && reach == Reach.HELD) {
             return; // What it has queued must never leave.
         }
@@ -208,7 +208,7 @@ final class GuardedRun implements LiveRun {
         isChangingLink = true;
         BooleanSupplier look = isFrozen;
         DiskWork.Work<Reach> change = () -> {
-            own.setReach(next, look);
+            own.setReach(next, () -> look.getAsBoolean() || isKilled());
             return next;
         };
         Consumer<Reach> done = given -> {
@@ -477,7 +477,7 @@ final class GuardedRun implements LiveRun {
             return;
         }
         phase = Phase.KILLED;
-        released.complete(reach != Reach.HELD);
+        released.complete(run.reach() != Reach.HELD);
         deadline.cancel();
         ending = cause;
         whenKilled.run();

@@ -36,7 +36,7 @@ public final class RunLink implements OwnNetwork {
     private final SystemCall.Descriptor namespace;
     private final WaitingSockets waiting;
     private int group = HELD;
-    private boolean isQueueing;
+    private volatile boolean isQueueing;
     private volatile boolean isOver;
     private volatile @Nullable UnsentData sending;
     private volatile List<UnsentData.Ends> reset = List.of();
@@ -59,7 +59,7 @@ public final class RunLink implements OwnNetwork {
 
     /** A link that is cut stays so. */
     @Override
-    public void setReach(Reach reach, BooleanSupplier isFrozen) throws IOException {
+    public void setReach(Reach reach, BooleanSupplier mayNotAct) throws IOException {
         setGroup(
                 switch (reach) {
                     case OPEN -> OPEN;
@@ -68,12 +68,10 @@ public final class RunLink implements OwnNetwork {
                 });
         if (isQueueing != (reach == Reach.HELD)) {
             if (isQueueing) {
-                if (isFrozen.getAsBoolean()) {
-                    throw new IOException("the lease had lapsed when it was to be let out");
-                }
-                router.nextHop.announce(index, address);
+                letOut(mayNotAct);
+            } else {
+                isQueueing = true;
             }
-            isQueueing = !isQueueing;
             try (var own = NetworkNamespace.inside(namespace, Links::new)) {
                 if (isQueueing) {
                     own.forgetNextHop(indexInside);
@@ -84,9 +82,24 @@ public final class RunLink implements OwnNetwork {
         }
     }
 
+    /** No look at its sockets may follow, since one that is answered waits no more either. */
+    private void letOut(BooleanSupplier mayNotAct) throws IOException {
+        synchronized (waiting) {
+            if (hasGivenUp()) {
+                throw new IOException("it gave up waiting for the network");
+            } else if (mayNotAct.getAsBoolean()) {
+                throw new IOException("the lease had lapsed when it was to be let out");
+            }
+            router.nextHop.announce(index, address);
+            isQueueing = false;
+        }
+    }
+
     @Override
     public boolean hasGivenUp() throws IOException {
-        return waiting.oneWasGivenUp();
+        synchronized (waiting) {
+            return isQueueing && waiting.oneWasGivenUp();
+        }
     }
 
     synchronized void setGroup(int next) throws IOException {

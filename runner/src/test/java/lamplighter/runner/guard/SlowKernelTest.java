@@ -29,6 +29,7 @@ class SlowKernelTest implements OwnNetwork, Connections {
     private final ProtocolThread thread = new ProtocolThread("runs");
     private final Semaphore kernel = new Semaphore(0);
     private final AtomicBoolean isFrozen = new AtomicBoolean();
+    private final AtomicBoolean hasGivenUp = new AtomicBoolean();
     private final List<ToAgent> news = new CopyOnWriteArrayList<>();
     private final List<String> steps = new CopyOnWriteArrayList<>();
     private final Run run = new Run(1, "0".repeat(32), "shop", 1, Map.of(), RunSpec.NONE).withReach(Reach.HELD);
@@ -95,6 +96,35 @@ class SlowKernelTest implements OwnNetwork, Connections {
     }
 
     @Test
+    void norIfItIsKilledMeanwhile() throws Exception {
+        beginToOpen();
+
+        tell(() -> live.ended(Ending.other("killed")));
+        kernel.release();
+
+        eventually("it is gone", () -> news.stream().anyMatch(ToAgent.Gone.class::isInstance));
+        assertThat(steps).doesNotContain("OPEN");
+        assertThat(live.released()).isCompletedWithValue(false);
+    }
+
+    @Test
+    void aRunThatGivesUpWhileTheKernelIsAwaitedIsEnded() throws Exception {
+        beginToOpen();
+
+        hasGivenUp.set(true);
+
+        eventually("it has ended", live.released()::isDone);
+        assertThat(live.released()).isCompletedWithValue(false);
+    }
+
+    private void beginToOpen() throws Exception {
+        kernel.release();
+        tell(() -> live.networkIs(this, () -> steps.add("begins")));
+        eventually("it begins", () -> steps.contains("begins"));
+        tell(() -> live.setReach(Reach.OPEN, isFrozen::get));
+    }
+
+    @Test
     void aSuccessorWaitsForTheCut() throws Exception {
         var ended = new EndedRuns(thread, news::add);
         tell(() -> ended.add(run, this, Duration.ZERO));
@@ -124,7 +154,7 @@ class SlowKernelTest implements OwnNetwork, Connections {
 
     @Override
     public boolean hasGivenUp() {
-        return false;
+        return hasGivenUp.get();
     }
 
     @Override
