@@ -17,7 +17,9 @@ All four scripts of `PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE` lost their commit befor
 
 **Costs.** Only handlers beneath a process that heeds the signal are counted, up to 512 threads of a run. A thread took 0.09 ms of CPU, in a prototype on a busy machine.
 To close the last counter took 0.16 s, so the guard keeps one open, and holds them all in a table of descriptors apart from its pipes.
-A process that takes the signal through `sigwait` runs no handler. It is spared only if a child shows that it passed the signal on.
+
+**With no handler.** An independent test in real containers found that an app which takes the signal through `sigwait` still got a second. For such a process the kernel now counts what its
+ancestors send it (`signal_generate`). That names its receiver by the machine's id, so a box in a PID namespace of its own spares it only if a child shows that it passed the signal on.
 
 ## What has no fix
 

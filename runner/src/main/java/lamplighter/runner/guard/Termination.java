@@ -2,10 +2,12 @@ package lamplighter.runner.guard;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.HeldPipe;
@@ -225,16 +227,22 @@ final class Termination {
         return streams;
     }
 
-    /** Of each handler that an ancestor may signal. */
+    /** Of each process that heeds the signal and that an ancestor may send it to, handlers first. */
     private void countSignals() {
-        Set<Member> beneathOneThatHeeds = new HashSet<>();
         int left = MOST_COUNTED;
-        for (Member one : members) {
-            if (one.parent != null && (one.parent.heeds || beneathOneThatHeeds.contains(one.parent))) {
-                beneathOneThatHeeds.add(one);
-                SignalCounter counter = one.catches && left > 0
-                        ? SignalCounter.of(one.pid, one.signal, left).orElse(null)
-                        : null;
+        for (Member one : members.stream()
+                .filter(one -> one.heeds)
+                .sorted(Comparator.comparing(one -> !one.catches))
+                .toList()) {
+            List<Integer> senders = Stream.iterate(one.parent, Objects::nonNull, above -> above.parent)
+                    .filter(above -> above.heeds)
+                    .map(above -> above.pid)
+                    .toList();
+            if (!senders.isEmpty() && left > 0) {
+                SignalCounter counter = (one.catches
+                                ? SignalCounter.of(one.pid, one.signal, left)
+                                : SignalCounter.sentBy(senders, one.pid, one.signal, left))
+                        .orElse(null);
                 if (counter != null) {
                     counters.put(one, counter);
                     left -= counter.threads();
@@ -243,15 +251,15 @@ final class Termination {
         }
     }
 
-    /** From another than the guard. One that waits for the signal with no handler, as tini does, shows it only by passing it on. */
+    /** From another than the guard. One that waits for the signal with no handler, as tini does, also shows it by passing it on. */
     private boolean hasHadItsSignal(Member one) {
         SignalCounter counter = counters.get(one);
-        return counter != null
-                ? counter.hasCome()
-                : one.heeds
+        return (counter != null && counter.hasCome())
+                || (one.heeds
                         && !one.catches
                         && members.stream()
-                                .anyMatch(child -> one.equals(child.parent) && child.waits() && hasHadItsSignal(child));
+                                .anyMatch(
+                                        child -> one.equals(child.parent) && child.waits() && hasHadItsSignal(child)));
     }
 
     private void notePipes(Member writer, Member ancestor, Set<String> fromApps) {

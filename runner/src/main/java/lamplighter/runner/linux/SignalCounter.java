@@ -10,14 +10,15 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import lamplighter.node.SystemCall;
 
 /**
- * Says whether a process has had a signal, from whoever sent it. The kernel counts the runs of its handler, in each of its threads
- * (perf_event_open(2), on the tracepoint {@code signal_deliver}). Unlike a tracer, that delays and changes nothing. It takes root.
+ * Says whether a process has had a signal. The kernel counts the runs of its handler, or else what others send it, in each of their
+ * threads (perf_event_open(2), on a tracepoint). Unlike a tracer, that delays and changes nothing. It takes root.
  */
 public final class SignalCounter implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(SignalCounter.class.getName());
@@ -43,7 +44,8 @@ public final class SignalCounter implements AutoCloseable {
     /** To close the last counter takes the kernel 0.16 s, which must not delay the pipes that tell of this process's death. */
     private static final SecludedThread HOLDER = new SecludedThread("signal-counters");
 
-    private static final Supplier<OptionalLong> TRACEPOINT = Suppliers.memoize(SignalCounter::findTracepoint);
+    private static final Supplier<OptionalLong> DELIVERY = Suppliers.memoize(() -> findTracepoint("signal_deliver"));
+    private static final Supplier<OptionalLong> SENDING = Suppliers.memoize(() -> findTracepoint("signal_generate"));
 
     private final int pid;
     private final StopSignal signal;
@@ -57,28 +59,39 @@ public final class SignalCounter implements AutoCloseable {
 
     /** From now on. Each thread takes a descriptor and about 0.1 ms. Empty if the kernel will not count for this process. */
     public static Optional<SignalCounter> of(int pid, StopSignal signal, int mostThreads) {
-        OptionalLong tracepoint = TRACEPOINT.get();
+        return count(DELIVERY.get(), List.of(pid), "sig == " + signal.number(), mostThreads)
+                .map(open -> new SignalCounter(pid, signal, open));
+    }
+
+    /** The same for one with no handler, as with {@code sigwait}. The kernel's ids are the box's only in the machine's PID namespace. */
+    public static Optional<SignalCounter> sentBy(List<Integer> senders, int pid, StopSignal signal, int mostThreads) {
+        String filter = "sig == %d && pid == %d".formatted(signal.number(), pid);
+        return count(SENDING.get(), senders, filter, mostThreads).map(open -> new SignalCounter(pid, signal, open));
+    }
+
+    private static Optional<int[]> count(OptionalLong tracepoint, List<Integer> pids, String filter, int mostThreads) {
         if (tracepoint.isEmpty()) {
             return Optional.empty();
         }
-        int[] threads = ProcessStat.threads(pid)
+        int[] threads = pids.stream()
+                .flatMap(ProcessStat::threads)
                 .mapToInt(folder -> Integer.parseInt(folder.getName()))
                 .sorted()
                 .limit(mostThreads)
                 .toArray();
-        return Optional.of(new SignalCounter(pid, signal, open(tracepoint.getAsLong(), threads, signal.number())));
+        return Optional.of(open(tracepoint.getAsLong(), threads, filter));
     }
 
     /** Its number, from a mount that is attached nowhere. One counter stays open, so that no stop closes the last. */
-    private static OptionalLong findTracepoint() {
+    private static OptionalLong findTracepoint(String name) {
         try (var context = SystemCall.FSOPEN.descriptor("tracefs", CLOEXEC)) {
             SystemCall.FSCONFIG.call(context.number(), FSCONFIG_CMD_CREATE);
             try (var mount = SystemCall.FSMOUNT.descriptor(context.number(), CLOEXEC)) {
                 OptionalLong id = Counters.of(
-                                Path.of("/proc/thread-self/fd/" + mount.number()), "events/signal/signal_deliver/id")
+                                Path.of("/proc/thread-self/fd/" + mount.number()), "events/signal/" + name + "/id")
                         .first();
                 HOLDER.seclude();
-                if (id.isEmpty() || open(id.getAsLong(), new int[] {0}, 0).length == 0) {
+                if (id.isEmpty() || open(id.getAsLong(), new int[] {0}, "sig == 0").length == 0) {
                     throw new IOException("no counter of its tracepoint could be opened");
                 }
                 return id;
@@ -93,7 +106,7 @@ public final class SignalCounter implements AutoCloseable {
     }
 
     /** Leaves out threads that have ended. */
-    private static int[] open(long tracepoint, int[] threads, int signal) {
+    private static int[] open(long tracepoint, int[] threads, String condition) {
         int[] opened = new int[threads.length];
         try (var arena = Arena.ofConfined()) {
             MemorySegment event = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
@@ -102,7 +115,7 @@ public final class SignalCounter implements AutoCloseable {
             event.set(JAVA_LONG, CONFIG, tracepoint);
             event.set(JAVA_LONG, FLAGS, DISABLED | FOLLOWS_NEW_THREADS);
             long attributes = event.address();
-            long filter = arena.allocateFrom("sig == " + signal).address();
+            long filter = arena.allocateFrom(condition).address();
             HOLDER.run(() -> {
                 for (int i = 0; i < threads.length; i++) {
                     opened[i] = SYSCALL.call(PERF_EVENT_OPEN, attributes, threads[i], -1, -1);

@@ -35,7 +35,7 @@ class TerminationTest {
     /** A line that names {@code up}, a helper or a master is stopped only once that has begun. */
     private static final String WORDS = """
             P="/usr/bin/python3 $PWD/stopping.py"
-            export APP="$P app" HELPER="$P helper" MASTER="$P master" HOME="$PWD"
+            export APP="$P app" AWAITER="$P awaiter" HELPER="$P helper" MASTER="$P master" HOME="$PWD"
             cd "$LAMPLIGHTER_APP"
             up() { : >up; exec "$@"; }
             idle() { up sleep 600 & wait; }
@@ -214,6 +214,9 @@ class TerminationTest {
         PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE(ofHours(1), """
                 SAVE_SECONDS=25 exec $MASTER deserts $APP
                 exec $MASTER deserts tini -s -- $APP
+                exec $MASTER deserts $AWAITER
+                exec $MASTER deserts tini -s -- $AWAITER
+                exec $MASTER drops $AWAITER
                 $MASTER deserts $APP; true
                 exec tini -s -g -- sh -c '$APP; true'
                 """),

@@ -36,6 +36,16 @@ def app(repeat: str = "exits") -> None:
         os.write(1, b".")
 
 
+def awaiter() -> None:
+    """An app with no handler, which takes SIGTERM through `sigwait` and exits at a second."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    Path("ready").touch()
+    signal.sigwait([signal.SIGTERM])
+    Path("asked").touch()
+    if signal.sigtimedwait([signal.SIGTERM], 25) is None:
+        Path("saved").touch()
+
+
 def die_without_sidecar() -> None:
     """The sidecar holds the lock for as long as it lives."""
     fcntl.flock(os.open("sidecar", os.O_RDONLY), fcntl.LOCK_EX)
