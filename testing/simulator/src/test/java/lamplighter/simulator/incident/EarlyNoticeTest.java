@@ -115,6 +115,10 @@ class EarlyNoticeTest extends ImageIncident {
 
     @Test
     void anEdgeThatIsCutFromMostBoxesRaisesFew() {
+        cutTheEdgeAndExpectFewAlarms();
+    }
+
+    private void cutTheEdgeAndExpectFewAlarms() {
         bystanders().forEach(box -> {
             edge().cutPathTo(box, seconds(60));
             box.cutPathTo(edge(), seconds(60));
@@ -132,7 +136,7 @@ class EarlyNoticeTest extends ImageIncident {
         seed = timing;
         open();
 
-        anEdgeThatIsCutFromMostBoxesRaisesFew();
+        cutTheEdgeAndExpectFewAlarms();
     }
 
     @Test
