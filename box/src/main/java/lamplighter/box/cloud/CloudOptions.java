@@ -11,8 +11,7 @@ public final class CloudOptions {
     private static final URI USUAL_ADDRESS = URI.create("http://169.254.169.254");
 
     // It saves a reclaimed machine's apps a lease of dark time. It is off because elsewhere that address may be
-    // anybody's: set it on
-    // spot machines. See journal/reclaim-notices.md.
+    // anybody's: set it on spot machines. See journal/reclaim-notices.md.
     @Option(
             names = "--cloud",
             paramLabel = "aws|azure|google",

@@ -1,11 +1,15 @@
 package lamplighter.box.cloud;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 
 /** A machine's metadata service. It is called directly, since a proxy would be told about its own machine. */
 final class Metadata {
@@ -23,13 +27,22 @@ final class Metadata {
 
     HttpResponse<String> call(String method, String path, String header, String value)
             throws IOException, InterruptedException {
-        return client.send(
+        // A request's own timeout ends with the reply's head.
+        var reply = client.sendAsync(
                 HttpRequest.newBuilder(address.resolve(path))
                         .method(method, HttpRequest.BodyPublishers.noBody())
                         .header(header, value)
-                        .timeout(TIMEOUT)
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
+        try {
+            return reply.get(TIMEOUT.toMillis(), MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } catch (TimeoutException _) {
+            throw new IOException("it has not answered in time");
+        } finally {
+            reply.cancel(true);
+        }
     }
 
     static String textOf(HttpResponse<String> reply) throws IOException {

@@ -105,6 +105,20 @@ class CloudTest {
     }
 
     @Test
+    void soDoesOneWhoseServiceStallsInMidAnswer() throws Exception {
+        server.createContext("/computeMetadata", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+        });
+        eventually("it may join", watch(false)::isDone);
+
+        server.removeContext("/computeMetadata");
+        answers.put(PREEMPTED, "TRUE");
+
+        eventually("it stops", stopped::isDone);
+    }
+
+    @Test
     void itDoesNotJoinUntilANoticeIsKnownToBeOver() throws Exception {
         answers.put(PREEMPTED, "TRUE");
         CompletableFuture<Void> mayJoin = watch(false);
