@@ -47,7 +47,7 @@ class StormsTest extends Incident {
 
     /** There, boxes leave late seals to a warden that lives. */
     @ParameterizedTest
-    @CsvSource({"0, 0", "2.9, 0", "0, -600", "2.9, 600"})
+    @CsvSource({"0, 0", "2.9, 0", "0, -600", "2.9, 600", "7, -8"})
     void norInALargerFleet(double secondsToLive, double clockStep) {
         killWritersInTurn(48, secondsToLive, clockStep);
     }

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** An edge's memory has a wrong bit in an app's slot. */
 class WrongRouteTest extends Incident {
-    /** That of a sound route, which the wrong one keeps. */
-    private int proof;
+    /** The wrong route keeps its proof. */
+    private Route sound;
 
     @Test
     void aBoxDoesNotStartAnAppThatIsInAnotherSlot() {
@@ -28,6 +28,30 @@ class WrongRouteTest extends Incident {
         postAndKeepTheProof();
 
         assertThat(startOn(allBut(owner()).getFirst())).isInstanceOf(AppTenure.State.HeldBack.class);
+    }
+
+    @Test
+    void norIfOnlyTheSlotIsWrong() {
+        open(2, 1, 12, Settings.DEFAULT);
+        postAndKeepTheProof();
+        BoxMachine other = allBut(owner()).getFirst();
+
+        AppTenure app = admit(other, firstSlotOf(other), sound.catalog());
+
+        assertThat(start(other, app)).isInstanceOf(AppTenure.State.HeldBack.class);
+    }
+
+    @Test
+    void norByATrueProofThatWasAdmittedBeforeTheAppLeft() {
+        openShared(2, 2, 1);
+        keepTheProof();
+        BoxMachine from = owner();
+        AppTenure app = admit(from, sound.slot(), sound.catalog());
+
+        complete(fleet.operator().moveApp(SHOP, allBut(from).getFirst().name()));
+        runFor(5);
+
+        assertThat(start(from, app)).isInstanceOf(AppTenure.State.HeldBack.class);
     }
 
     @Test
@@ -109,26 +133,44 @@ class WrongRouteTest extends Incident {
 
     private void postAndKeepTheProof() {
         post();
-        proof = ((Decision.Forward) edge().lookUp(SHOP)).route().proof();
-        assertThat(proof).isNotEqualTo(Route.NO_PROOF);
+        keepTheProof();
+    }
+
+    private void keepTheProof() {
+        sound = ((Decision.Forward) edge().lookUp(SHOP)).route();
+        assertThat(sound.proof()).isNotEqualTo(Route.NO_PROOF);
     }
 
     private AppTenure.State startOn(BoxMachine other) {
-        return startOn(other, other.agent().box().gate().tenures().getFirst().slot());
+        return startOn(other, firstSlotOf(other));
     }
 
+    /** By a version that passes every fence. */
     private AppTenure.State startOn(BoxMachine other, int slot) {
-        Gate gate = other.agent().box().gate();
-        var tenure = gate.tenures().stream()
+        return start(other, admit(other, slot, Long.MAX_VALUE));
+    }
+
+    private static int firstSlotOf(BoxMachine box) {
+        return box.agent().box().gate().tenures().getFirst().slot();
+    }
+
+    private AppTenure admit(BoxMachine box, int slot, long catalog) {
+        Gate gate = box.agent().box().gate();
+        long generation = gate.tenures().stream()
                 .filter(held -> held.slot() == slot)
                 .findFirst()
-                .orElseThrow();
-        var route = new Route(
-                SHOP, shopsApp().ref(), tenure.slot(), tenure.generation(), tenure.generation(), Long.MAX_VALUE, proof);
-        var state = new CompletableFuture<AppTenure.State>();
+                .orElseThrow()
+                .generation();
+        var route = new Route(SHOP, shopsApp().ref(), slot, generation, generation, catalog, sound.proof());
+        var app = new CompletableFuture<AppTenure>();
+        box.process().execute(() -> app.complete(((Gate.Admitted) gate.admit(route)).app()));
+        runUntil(app::isDone);
+        return app.join();
+    }
 
-        other.process()
-                .execute(() -> ((Gate.Admitted) gate.admit(route)).app().readToStart(() -> false, state::complete));
+    private AppTenure.State start(BoxMachine box, AppTenure app) {
+        var state = new CompletableFuture<AppTenure.State>();
+        box.process().execute(() -> app.readToStart(() -> false, state::complete));
         runUntil(state::isDone);
         return state.join();
     }
