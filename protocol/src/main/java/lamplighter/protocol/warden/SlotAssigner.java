@@ -14,6 +14,7 @@ import lamplighter.protocol.agent.slots.Mover;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.beat.LoadNews;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Deadlines;
@@ -136,7 +137,7 @@ final class SlotAssigner {
     }
 
     /** The standbys to write along with a change that leads to this roster. */
-    int[] standbys(Roster next) {
+    int[] standbys(Roster next, StoreTime now) {
         BucketHealth health = context.bucketHealth();
         // The leases of an outage's dead are over already, and on a slow bucket this write would hold up their
         // departure.
@@ -159,6 +160,7 @@ final class SlotAssigner {
                 doubted.or(table::isSuspect).and(Predicate.not(table::fellSilentBeforeWeStarted)),
                 doubted.or(table::isOverdue),
                 othersSuspects.addedTo(alarms.current(), next));
+        Standbys.openChains(pairs, next, table::isSuspect, now);
         othersSuspects.named(next, pairs);
         return pairs;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * When each slot was given its last two heirs, in seconds of the store's clock. An heir that went silent soon afterwards
  * may never have claimed the slot, which has then been dark since before that time.
  *
- * <p>It is only a hint (rule 13): it sets the order of a box's claims.
+ * <p>It is only a hint (rule 13): it sets the order of a box's claims, and which slots are opened to all.
  *
  * @param earlier 0 where the heir before had the slot for the whole deadline
  */

@@ -35,14 +35,8 @@ class PowerCutTest extends Incident {
     @Test
     void aFifthOfTheReferenceFleetIsServedWithinTwelveSeconds() {
         openAPart(5);
-        List<String> before = owners();
 
         itIsServedWithinTwelveSeconds();
-
-        List<String> after = owners();
-        assertThat(IntStream.range(0, slots).filter(slot -> before.get(slot).equals(after.get(slot))))
-                .as("slots that are back on their boxes")
-                .hasSizeGreaterThan(slots * 9 / 10);
     }
 
     @Test
@@ -84,6 +78,7 @@ class PowerCutTest extends Incident {
     }
 
     private void itIsServedWithinTwelveSeconds() {
+        List<String> before = owners();
         fleet.boxes().forEach(Machine::powerOff);
 
         bringBack(fleet.boxes(), USUAL_BOOT);
@@ -93,6 +88,10 @@ class PowerCutTest extends Incident {
         // repeated.
         assertThat(count(Load.REQUESTS) - requestsBefore).isLessThan(6L * slots);
         assertThat(count(Event.WARDEN_ON_DUTY) - wardensBefore).isLessThan(15);
+        List<String> after = owners();
+        assertThat(IntStream.range(0, slots).filter(slot -> before.get(slot).equals(after.get(slot))))
+                .as("slots that are back on their boxes")
+                .hasSizeGreaterThan(slots * 9 / 10);
     }
 
     private void openAPart(int divisor) {

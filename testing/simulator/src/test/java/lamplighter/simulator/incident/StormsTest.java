@@ -13,6 +13,7 @@ import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Troubles that add up. The deadline checkers watch throughout, at their usual limits. */
 class StormsTest extends Incident {
@@ -76,6 +78,34 @@ class StormsTest extends Incident {
     @Test
     void heirsThatDieInTurnDoNotEachCostALease() {
         open(12, 0, 1, lease(20));
+
+        killEightHeirsInTurn();
+    }
+
+    /** There, each heir is sealed before its standby looks silent. */
+    @Test
+    void norOnTheUsualLeaseInABrownOut() {
+        openInABrownOut(Settings.DEFAULT);
+
+        killEightHeirsInTurn();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/heirs-die-in-turn-on-a-long-lease.md", withExceptions = Violation.class)
+    void norOnALongOne() {
+        openInABrownOut(lease(20));
+
+        killEightHeirsInTurn();
+    }
+
+    private void openInABrownOut(Settings settings) {
+        open(12, 0, 1, settings);
+        runFor(30);
+        worstBrownOut();
+        runFor(10);
+    }
+
+    private void killEightHeirsInTurn() {
         BoxMachine dead = owner();
         IncarnationHistory life = lifeOf(dead);
         var heirsKilled = new AtomicInteger();
