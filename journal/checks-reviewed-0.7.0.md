@@ -53,3 +53,24 @@ Each image had its own name in a file, which every request read. No request got 
 | One image of a shared slot cannot be fetched, and the box dies (simulated) | **The whole slot had lost its heir, and stayed dark.** An heir that was ready now stays until another is. |
 | `apps restart` after `apps set`, with a slow registry | [Open](bugs/set-image-is-fetched-after-the-stop.md) |
 | SIGTERM with a taker that is slower than the lead (simulated) | [Open](bugs/shutdown-waits-for-a-slow-taker.md) |
+
+## Changes since 51d5a806, but for volumes'
+
+Another reader, who wrote none of them, judged these up to a6e5ef09.
+
+| check | verdict | why |
+|---|---|---|
+| The judge takes a claim that counts twice | Looser in form; kept | Only over another box's unreleased binding, and the generation must then rise by two. So no fall or reuse passes that failed before. It does not demand the skip, which `FirstHeirTest` does. |
+| `Deadlines` grew by up to 1.9 s | No check is eased | It is the product's estimate, and now the more careful. The checkers have their own 45 and 60 s, and the brown-out's sums are the same. It has no term for heirs that die. |
+| `OwnershipCounterexamplesTest`, `ReleaseThroughTheBeatTest` | As strict | Each still demands one exact generation. The second now counts the claims too. |
+| `PowerCutTest` | **Eased; restored** | The full fleet no longer had to bring nine tenths of its slots home. It does at the test's seed, though one other seed gave 65%. |
+| `StormsTest` | As strict; **one case added** | The cases of 30 boxes are unchanged. The new fleet of 48 lacked one of them, and passes it. |
+| `WrongRouteTest` | **Too loose; mended** | Its routes had a false version too, which spoilt every proof. All seven cases passed with the slot left out of the proof, and with the fence ignored. A new case fails for each. |
+| `RollbackTest` | Narrower, and made up for | Two cases moved to a lease of 13 s with no edge, where a claim still waits for a beat. On the usual lease `norIfItWasServedWithNoBeat` and `FirstHeirTest` demand one holder. |
+| `SiteServedAgainTest`, `UnaskedWakesTest` | Stricter | No heir may read the catalog at all. The case that went was of the index, which is gone. |
+| `Recovers` | Looser in time; kept | An app that fails while a job of an earlier version runs is judged once that has ended, within its `job-timeout`. Everything is then checked again. |
+| `DefinitionsHold` | As strict | A rollback must keep the volume's keys, which it needed not before, and take the rest from an earlier version. |
+| `ForgottenCommitTest` | As strict | A message changed. |
+| `KnownGapsTest`, `PreparedTakersTest`, `TerminationTest`, `ConditionalDefinitionsTest` | Stricter | Cases that were expected to fail must now pass. |
+| `EarlyNoticeTest`, `HarmfulAppTest`, `JobsTest`, `StandingHeirsTest`, `LeftoversIT` | Stricter | They only gained cases or assertions. |
+| The simulator's cores and new faults | As strict | An agent counts as not running while it starts, but only in tests that give it cores. |

@@ -55,3 +55,25 @@ It now says so only if its beats' lease still runs, or the roster has it as stop
 
 **`OneServer` was wrong about seed 7301093.** A box had disowned a slot, and the heir's claim landed after that box's unconfirmed seal. The checker forbade the heir to serve, and would have excused the old box.
 It now treats the slot as released, so the old box may not touch it. `ReleaseThroughTheBeatTest` scripts the case. After all three changes, 2,100 fresh seeds passed.
+
+## First heirs, proofs and power cuts
+
+A later tester ran the same recorder and checker at 27592fe1, with aimed faults. In a *chain*, the next box to write a binding or the roster dies, before that write, without its answer or just after it.
+The checker found all 21 planted lies in each run. The machine's load was 50 to 250, on 32 cores, so the times only bound the deadlines.
+
+| faults | settings | requests | commits | slowest to be served | result |
+|---|---|---|---|---|---|
+| Chains of heirs, 12 deaths | Default | 8,868 | 3,358 | 11.4 s | Passed |
+| The same | Witnesses, 1 s | 8,559 | 3,380 | 20.7 s | Passed |
+| Chains of wardens, 6 deaths | Default | 6,200 | 2,506 | 18.7 s | Passed |
+| Four power cuts of all boxes, with kept, old and empty disks | Default | 7,652 | 1,830 | 31.4 s | Passed |
+| Two of them | Witnesses, 1 s | 5,254 | 732 | 53.8 s | Passed |
+| Two clones of a disk, beside a paused or cut original | Default | 8,041 | 3,318 | 11.7 s | Passed |
+| From 0.6.1 node by node, with 8 deaths, and then format 4 | Default | 15,470 | 6,467 | 15.7 s | Passed |
+| The same, with 9 | Witnesses, `ride-out` | 20,014 | 7,995 | 22.4 s | Four uploads were cut, all by boxes that still ran 0.6.1. That was not traced. |
+
+The signer was tried with 44 odd keys and a listing of two pages, on MinIO and SeaweedFS. Both took every signature, and refused a wrong secret. SeaweedFS does not list a prefix with a backslash, which no cluster may have.
+
+**Two faults were mended.** [Heirs that died in turn](bugs/heirs-die-in-turn-on-a-long-lease.md) each cost a lease. And a metadata service that stalled in mid-answer kept a box with `--cloud` from ever joining, or from hearing a later notice.
+
+A store that forgets writes was left to the simulator. No machine was really rebooted: a time namespace stood for another boot.

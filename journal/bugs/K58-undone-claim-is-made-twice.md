@@ -20,6 +20,7 @@ and writers were reading that copy anyway. They now compare the two, and refuse 
 Every other box sees the same in both, however many objects A wrote. In the first, a standby must take the slot. So it does in the second, and only [a wait of a whole lease](K1-forgotten-beat-seals-a-serving-box.md#the-wait-to-wake-built) keeps the two apart.
 
 Three narrower cases need only the claim to be forgotten, and have no test: the second box read the beat just before it told, it cannot read that beat for 3 s, or the first box is not the one that it asks.
+By reading, that includes two first heirs: one by a receipt whose warden then died, and another by the roster. The second does not wait, and only an edge that heard of the first can tell.
 The catalog also has what is left of [K60](K60-recover-drops-an-app-imported-again.md).
 
 **Tests.** In `RollbackTest`: `anHeirTakesNoReleasedVersionFromALiveOwnerThatCannotReadIt`, `noTwoBoxesHoldASlotWhoseClaimIsUndone`, `anEdgeThatHasHeardOfTheClaimHaltsTheFleet`
