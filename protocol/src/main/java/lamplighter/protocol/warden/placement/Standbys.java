@@ -13,9 +13,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.time.StoreTime;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.cluster.BoxState;
+import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 

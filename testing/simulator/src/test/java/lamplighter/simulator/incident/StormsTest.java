@@ -93,9 +93,12 @@ class StormsTest extends Incident {
     @Test
     @ExpectedToFail(value = "journal/bugs/heirs-die-in-turn-on-a-long-lease.md", withExceptions = Violation.class)
     void norOnALongOne() {
-        openInABrownOut(lease(20));
+        // It depends on whether a standby looks silent before its heir is sealed.
+        for (int draw = 0; draw < 20; draw++, seed++) {
+            openInABrownOut(lease(20));
 
-        killEightHeirsInTurn();
+            killEightHeirsInTurn();
+        }
     }
 
     private void openInABrownOut(Settings settings) {
