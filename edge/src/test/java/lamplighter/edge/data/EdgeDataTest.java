@@ -126,7 +126,7 @@ class EdgeDataTest {
     }
 
     /** Closing waits only so long for a slow disk. */
-    private static void await(Callable<Boolean> written) {
+    static void await(Callable<Boolean> written) {
         assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
             while (!written.call()) {
                 Thread.sleep(10);

@@ -38,6 +38,7 @@ class RouteFilesTest {
         try (var files = new RouteFiles(folder, BUCKET)) {
             files.startWriting(true);
             files.keep(kept);
+            EdgeDataTest.await(() -> files.read(true).isPresent());
         }
 
         try (var files = new RouteFiles(folder, BUCKET)) {

@@ -18,7 +18,7 @@ class AppLoadTest {
         assertThat(new String(Json.encode(load), UTF_8))
                 .isEqualTo("[\"shop\",\"aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa\",7,60,2,1,[0,0],0,false,null,null]");
         assertThat(Json.decode(
-                        "[\"shop\",\"aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa\",7,60,2,1,[0,0],0,false,null,null,null,{\"new\":1}]"
+                        "[\"shop\",\"aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa\",7,60,2,1,[0,0],0,false,null,null,null,null,{\"new\":1}]"
                                 .getBytes(UTF_8),
                         AppLoad.class))
                 .contains(load);
