@@ -55,3 +55,23 @@ write the roster, and when a box restarted before its old incarnation was sealed
 | `EarlyRunsHold` | It was not, as above. It takes the kernel's seal for granted, which only tests on real containers check. |
 | `StartsKillNothing` | Weaker. An early run that declares no memory and is new to the box excuses any kill there, even in a false alarm. Without that excuse it passed 600 fresh seeds, so it may be needless. |
 | `ContainerIsolationIT`'s test of privileges | It pins the exact capabilities, and tries eight things that they must not allow. It no longer asks for `NoNewPrivs`, which `sudo` rules out. |
+
+## A second test, after the changes for the kernel's locks
+
+This one aimed at [held spares, links that change on other threads, and `posix_spawn`](kernel-locks.md). `strace` delayed one guard's orders to netlink, as a busy lock on links would. Each row is one run on real boxes, on a loaded machine.
+
+**An app that gave up while its link was being opened was adopted.** The guard stopped watching when it was told to open the link, and then waited for the kernel, which has taken 4 s in a fleet.
+With a delay of 12 s, an app that waits 16 s for its database served visitors without it. The guard now watches until the packets leave, and looks once more just before. The same case then starts afresh.
+A run that was killed during that wait was also still let out, with its output, though only while the lease ran. Both are in `SlowKernelTest` and `RouterIT`, and failed before 5f429304.
+
+| tried | seen |
+|---|---|
+| While an opening waits for 25 or 45 s, the heir's agent is paused or killed, or its guard is paused. A third box takes over. | None of the heir's queued datagrams arrived. The paused agent did not rejoin until its run was gone. The checker caught a planted datagram. |
+| A box of 0.6.1 is upgraded in place twice, the second time with spares held. Its JDK is then removed, and 12 apps wake together eight times. A new image follows. | All 178 requests were served. No run found another's file or descriptor, or reached the machine. The guard had as many namespaces, processes and cgroups after the eighth round as after the second, and no more descriptors. |
+| An app closes each connection until its own table, which holds 4,096 closed ones, has overflowed 5,340 times. | 11,718 short replies and 24 of 3 MB were whole. |
+
+Containers now begin with signal 32 ignored, as all that glibc's `posix_spawn` starts do. The jail of layers was read, and no hostile layer was tried. These were found by reading, and not reproduced:
+
+- The JDK's helper inherits `HTTPS_PROXY` for a moment, where an app of the agent's own user might read it.
+- A cut needs a thread now, so a guard that can get none exits.
+- A job whose start is overdue before it has a sandbox keeps four times an app's weight.
