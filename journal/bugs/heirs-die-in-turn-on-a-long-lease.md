@@ -5,7 +5,7 @@
 **How it showed.** A slot was opened to all only when its standby went silent before its heir was sealed. On the usual lease the seal comes first, so the dead standby became the heir and got a standby of its own.
 Each dying heir then cost about a lease. The one test of such chains had a lease of 20 s. The tree at 51d5a806 failed in the same way.
 
-**Mended.** A slot is also opened when its heir falls silent, if it has been passed on twice within 30 s, and two boxes have crashed in that time (`Standbys.openChains`). Three deaths in a row by chance cost a read by each box.
+**Mended.** A slot is also opened when its heir falls silent, if it has been passed on twice within 30 s, and two boxes have crashed in that time (`Standbys.openChains`). Three deaths in a row by chance cost a read by each box. `headline-short` has the same figures with it and without, and 300 fresh seeds passed.
 
 | twelve boxes, usual lease | rebound before, s | now |
 |---|---|---|
