@@ -100,6 +100,14 @@ async function lookAfterAVolume(): Promise<void> {
   const ids = (await reader.showVolume(kept)).snapshots.map(({ id }) => id);
   assert.deepEqual(ids, [snapshot, undoSnapshot]);
   assert.deepEqual((await reader.getApp(kept)).volume?.folders, ["/data"]);
+
+  const { orphans } = await reader.listOrphanedVolumes();
+  assert.equal(orphans.length, 1);
+  const orphan = { id: orphans[0].id };
+  await refused(403, panel.deleteOrphanedVolume(orphan));
+  await refused(404, operator.deleteOrphanedVolume({ id: (await reader.showVolume(kept)).id ?? "" }));
+  await operator.deleteOrphanedVolume(orphan);
+  assert.deepEqual((await reader.listOrphanedVolumes()).orphans, []);
   await panel.deleteApp(kept);
 }
 

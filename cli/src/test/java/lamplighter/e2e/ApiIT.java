@@ -43,6 +43,7 @@ class ApiIT {
             String document = edge.admin("/v1/openapi.json").body();
             Path panel = buildPanel(generator, Files.writeString(dir.resolve("openapi.json"), document));
             cluster.awaitSettled(2);
+            orphanAVolume(cluster);
 
             String answers = run(
                     Tools.find("node"),
@@ -54,6 +55,21 @@ class ApiIT {
             assertFollow(
                     Launcher.parse(document),
                     answers.lines().map(Launcher::parse).toList());
+        }
+    }
+
+    /** Leaves what the restore of a backup that lacks its app would. */
+    private static void orphanAVolume(Cluster cluster) {
+        cluster.ok("apps", "create", "forgotten", "volume=/data", "pools=later");
+        cluster.ok("volumes", "snapshot", "forgotten");
+        String head = "volumes/%s/head"
+                .formatted(
+                        cluster.json("volumes", "show", "forgotten").path("id").asText());
+        try (var objects = cluster.storedObjects()) {
+            byte[] saved = objects.bytes(head);
+            cluster.ok("apps", "delete", "forgotten");
+            objects.delete(head);
+            objects.create(head, saved);
         }
     }
 

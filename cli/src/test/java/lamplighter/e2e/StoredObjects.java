@@ -50,8 +50,11 @@ public final class StoredObjects implements AutoCloseable {
     }
 
     public String text(String key) {
-        return new String(
-                call(context -> Futures.object(context, key)).orElseThrow().body(), UTF_8);
+        return new String(bytes(key), UTF_8);
+    }
+
+    public byte[] bytes(String key) {
+        return call(context -> Futures.object(context, key)).orElseThrow().body();
     }
 
     /** Replaces the object, whoever else is writing it. It keeps a binding's generation, or the store would refuse. */
