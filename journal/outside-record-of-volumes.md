@@ -58,3 +58,41 @@ Three guesses were wrong. A fallback or a rollback keeps the app's folders. `vol
 | `SavesKept`, for operators' edits | It now checks periodic snapshots too. But it no longer refused a restore of a snapshot that the head does not list, and does so again. |
 | `FaultsTest` | As strict. The way around the hour's snapshot has gone again. A wait for 15 MiB in place of 16, and a file of 4,000,000 bytes, change only the setup. |
 | `FoldersTest` | As strict, but for `SEEK_DATA`, which now shows no holes on purpose. A new test copies a mapped sparse file in its place. The image's owners are shifted as a container's are, and the expected ones are unchanged. |
+
+## A second record, after tombstones and marks
+
+Another independent test, with its own apps and checker. Three container boxes serve hash chains in SQLite, in three journal modes, on a store with the reference profile. Each record also rewrites a file of 12 MiB,
+and read-only connections, mapped or opened before the writer, must see it at once. At the end every box loses its disk.
+
+| commit | settings | faults | writes | heads told | lost, behind, or refused as `state-lost` | findings for an app with `volume-lazy=**` |
+|---|---|---|---|---|---|---|
+| 73bfe667 | Default | 16 | 4,179 | 6,596 | 0 | 645 |
+| 8da70071, before a rebase | Witnesses | 14 | 4,171 | 6,568 | 0 | 736 |
+
+The second had two throttles of 12 requests a second, for two minutes each. In them 31 replies gave up on their saves with a 503, 21 of them of the app that writes 1 MB a record. A third run was cut short and not judged:
+four boxes went silent within a minute, and an innocent app was held back, which is a known issue. The load was 60 to 330 on 32 cores, so no time here is a measurement. Collection was not counted.
+
+| also on real boxes | outcome |
+|---|---|
+| The store takes back 1 save, or 25, and the box dies | `state-lost`. An import or a whole restore mends it, and the next failover raises no false alarm. |
+| An app is deleted, restored alone or with the fleet, and deleted again | Only tombstones are left each time. A sweep spares the restored app and an orphan. |
+| `cluster move` with deletions pending | The notes go along, and the app can be restored in the new bucket. |
+| 17 ways to start an app, stopped in containers | All saved. One that uses `sigwait` got [a second SIGTERM](bugs/G410-kept-handler-gets-a-second-sigterm.md), which is fixed. |
+| A guard is killed during a stop | Its 15 apps were gone in 0.09 s. |
+| `apps set image=` and a restart, with a fetch of 25 s | No request failed, or took over 0.4 s. |
+| A request id with a secret, in `create`, `set` and `deploy` | A repeat passes. Another value, or an id that can be guessed, is refused. |
+| The tutorial, as typed | As it says |
+
+Not tried on real boxes: paused sweeps, `volume-bucket`, the erasing of caches, and readers that take no lock.
+
+**Limits.** The proofs for G109, G410, G627 and the slow upload hold. That of a forgotten save covered only part of its entry, and the rest is now [a known issue](bugs/heir-misses-a-known-save.md).
+The mapped SQLite file is a trade for speed, as its page says, and no impossibility.
+
+| check | verdict |
+|---|---|
+| `DefinitionsHold` | As strict. It accepts the mix of keys that the manual promises, and now refuses a rollback that changes the volume's. |
+| `StormOfSavesTest` | The old cases are unchanged. The one with large files does not check that they are ever saved, and the one with a thousand writes judges only 900. |
+| `TerminationTest` | As strict for root: both former gaps must now save. The deserting wrapper is skipped without root, so nothing shows that part of G410's limit. |
+| `PreparedTakersTest` | Stricter. Two expected failures must now pass, with the same bound. |
+| `DeletionTest`, the simulator's `Site`, `sweep.pml` | As strict, with a tombstone in place of a missing head. `PausedSweepTest` has taken over the late deletes. |
+| `UnfinishedWritesTest` | Stricter. The old expected failure must pass, and a narrower one has its place. |
