@@ -17,6 +17,7 @@ import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.simulator.check.IncarnationHistory;
+import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster moves to another bucket while it serves. */
 class ClusterMoveTest extends Incident {
@@ -279,6 +281,37 @@ class ClusterMoveTest extends Incident {
         assertThat(cluster().isMoving()).isTrue();
         assertThat(secondsSince(life.lastBeatAt())).isLessThan(25);
         complete(mover);
+    }
+
+    @Test
+    void norDoesItForAWardenThatSleptThroughTheDeathAndTheMove() {
+        assertThat(secondsToSealAfterSleep(0)).isLessThan(15);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/seed-92003490-sleeper-doubts-a-beat-after-a-move.md",
+            withExceptions = Violation.class)
+    void evenIfTheTargetsClockIsAhead() {
+        assertThat(secondsToSealAfterSleep(56)).isLessThan(15);
+    }
+
+    private double secondsToSealAfterSleep(int clockLead) {
+        start(2, 2, 2, lease(2));
+        cluster().add(SECOND, Set.of()).stepClock(seconds(clockLead));
+        BoxMachine sleeper = wardens().getFirst();
+        BoxMachine dead = allBut(sleeper).getFirst();
+        IncarnationHistory life = lifeOf(dead);
+        sleeper.suspend(seconds(70));
+        runFor(8);
+        dead.powerOff();
+        runFor(10);
+        Command mover = move(SECOND);
+        runUntil(() -> count(Event.BUCKET_MOVING) > 0);
+        mover.kill();
+        runUntil(() -> !sleeper.isPaused());
+        assertThat(isMember(life)).isTrue();
+        return runUntil(() -> !isMember(life));
     }
 
     @Test
