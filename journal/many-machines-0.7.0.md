@@ -10,3 +10,60 @@ One machine of 32 cores leaves two open.
    and 60ffebd0 gave 10.9 s at p50 and 37.7 s at p99.
 
 The first needs about a third of a core for each box: 24 machines of 8 cores, three edges, and one for the store and the drill. The second needs 30 machines of 2 cores, three edges, and again one more.
+
+## The method
+
+`bench.machines`, on AMD EPYC VMs about 2 ms apart, through tunnels that use the VMs' own cores. The store had the reference profile, and was reached over HTTPS. One VM, the *hub*, held it and the drill.
+
+**The VMs shared their hosts with others.** *Steal* is the share of the time in which a VM's cores waited for the host. It ran from 0 to 60%, and changed by the minute, so each run gives its hub's.
+A first run of 0.6.1, at 38%, is void: it gave 24.43 s at p99. A quiet VM then became the hub, and those with the most steal became the site that is lost.
+
+## A lost site
+
+Each of 24 VMs had 25 boxes, each a process with its guard. Of 40,000 hostnames, one in five was probed, beside 2,000 requests a second. A partition took a third of the VMs and one edge, 16 s into the traffic, or 120 s with witnesses.
+Each VM's fault counts from its last pulse. The runs alternated as shown, and *new* is e560063f.
+
+| seconds | new | 0.6.1 | new | 0.6.1 | new | 0.6.1 | witnessed: new | new | 0.6.1 |
+|---|---|---|---|---|---|---|---|---|---|
+| Seed | 3093722154 | 3134810190 | 2859811694 | 3046112372 | 967425829 | 2648732694 | 158403981 | 2605111381 | 140996513 |
+| Dark p50 | 7.84 | 17.65 | 7.60 | 14.26 | 7.89 | 12.47 | 4.34 | 4.23 | 19.22 |
+| **Dark p99** | **9.01** | 25.52 | **8.90** | 24.39 | **8.82** | 23.86 | **5.96** | **7.42** | 27.28 |
+| The true p99 is at least | 8.41 | 22.64 | 8.35 | 22.09 | 8.41 | 20.85 | 5.55 | 6.03 | 24.54 |
+| The longest | 9.55 | over 29 | 9.27 | 25.70 | 9.03 | 25.50 | 6.93 | 8.10 | 29.07 |
+| The last slot's claim | 8.74 | 9.36 | 8.67 | 9.53 | 8.74 | 10.91 | 6.35 | 6.05 | 7.94 |
+| Bystanders' failed requests | 0 | 3 | 0 | 0 | 0 | 0 | 0 | 0 | 11 |
+| Bucket requests a second: median; peak | 469; 2,348 | 903; 4,010 | 477; 2,117 | 812; 4,214 | 468; 2,281 | 798; 3,347 | 262; 3,935 | 264; 3,889 | 244; 4,964 |
+| The hub's steal | 1% | 4% | 1% | 1% | 1% | 1% | 22% | 3% | 5% |
+
+No run broke a promise or sealed a healthy box. In the failover the survivors' VMs were about 40% busy and the edges 55 to 75%, and a few VMs in each run lost 20 to 60% to steal.
+
+**With CPU to spare, a site is dark for 8.8 to 9.0 s, where 0.6.1 takes 24 to 26 s.** That misses the target of 8.5 s, and is a second above the simulator. In the third run:
+
+| step | p50 | p99 | the last |
+|---|---|---|---|
+| Last beat to seal, with a lease of 7.2 s | 7.54 | 7.81 | 7.87 |
+| Fault to seal | 6.83 | 7.51 | 7.63 |
+| Seal to claim | 0.55 | 1.21 | 2.23 |
+| Fault to claim | 7.54 | 8.33 | 8.74 |
+| Fault to an answer | 7.89 | 8.82 | 9.03 |
+
+So 99% of the claims are in time, and the miss is the 0.3 to 0.5 s from there to an answer. That step holds the wake's read of the state, and the probes' own pace: 5,400 of them fall due within two seconds.
+By the requests that failed or waited, the true p99 may be as low as 8.4 s. The last three slots were claimed 1.4 to 2.2 s after their seals. Why was not traced; the store's own stalls may be the cause.
+
+**With witnesses, the target of 3.0 s is missed by a factor of two or more.** Half of the seals came by 1.4 and 1.8 s, and the last by 2.5 s. Claims then took 1.3 to 1.4 s more at p50, and 3.5 to 3.7 s at p99, since the store throttled about 1,600 calls between the 2nd and the 4th second.
+The 2,730 claims alone would nearly fit. But in the first run the 400 survivors wrote 2,197 beats in five seconds, where about 500 were due:
+
+| what a beat changed | beats |
+|---|---|
+| Its witnesses, one of which was lost with the site | 608 |
+| Else the short lease, which grew since vouches came late | 161 |
+| Else the number of slots | 873 |
+| None of those | 555 |
+
+The next step is to keep those beats out of the claims' way. The witnessed fleets were also still rebalancing when the site fell, which moved 251 to 502 other hostnames.
+
+### A power cut of every box
+
+One run of e560063f killed all 600 boxes, and started them 10 s later with their disks (seed 1251411872). **It failed, and its timing is void.** The hub lost 30 to 60% to steal throughout, and 25 agents starting together kept each VM's 8 cores full for 10 to 15 s.
+The store then carried at most 2,300 requests a second, and some calls could not even connect. Half of the probed hostnames were not served 55 s after the restart, and 26 healthy boxes were sealed.
+It broke `deaths_known_in_45s`, and no other promise: one old incarnation was sealed 47.5 s after its last beat, 10 s of which no box ran. At least 487 agents sealed their own predecessors. The run was not repeated, so the target of 12 s is still measured only in the simulator.
