@@ -41,6 +41,9 @@ final class DeathKnownIn45 extends Checker {
     /** A call that was lost in a cut is sent again within 2.5 s. */
     private static final long READ_AFTER_A_CUT = 3 * SECOND;
 
+    /** An agent that is given a former address has not reached the cluster's bucket in a shorter spell. It takes three slow calls. */
+    private static final long TO_FOLLOW_A_MOVE = 2 * SECOND;
+
     private static final long TOO_YOUNG_TO_DATE = 3 * SECOND;
 
     private record Admitted(Member member, IncarnationHistory life) {}
@@ -113,7 +116,9 @@ final class DeathKnownIn45 extends Checker {
         for (BoxMachine box : fleet.boxes()) {
             if (box.inTouchSince() <= now()) {
                 spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
-                firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
+                if (box.hasTheClustersAddress() || now() - box.inTouchSince() >= TO_FOLLOW_A_MOVE) {
+                    firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
+                }
             }
             if (box.process().isAlive() && hasHadAChanceToRead(box)) {
                 firstChanceToRead.putIfAbsent(box.agent(), now());

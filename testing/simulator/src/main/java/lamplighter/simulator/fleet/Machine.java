@@ -204,6 +204,10 @@ public abstract class Machine {
         bucket = address;
     }
 
+    public boolean hasTheClustersAddress() {
+        return bucket.equals(fleet.store().whereabouts().address());
+    }
+
     Context contextOf(VirtualProcess process) {
         Context whole = wholeContextOf(process);
         return fleet.mayMove()
