@@ -74,3 +74,13 @@ Another reader, who wrote none of them, judged these up to a6e5ef09.
 | `KnownGapsTest`, `PreparedTakersTest`, `TerminationTest`, `ConditionalDefinitionsTest` | Stricter | Cases that were expected to fail must now pass. |
 | `EarlyNoticeTest`, `HarmfulAppTest`, `JobsTest`, `StandingHeirsTest`, `LeftoversIT` | Stricter | They only gained cases or assertions. |
 | The simulator's cores and new faults | As strict | An agent counts as not running while it starts, but only in tests that give it cores. |
+
+A third reader judged these, by reading them, up to 32125609.
+
+| check | verdict | why |
+|---|---|---|
+| `DeathKnownIn45` passes over a spell of under 2 s at a former address | **A little looser than the promise**; kept | The 45 s run from reaching the cluster's bucket, which seed 294's agents had not. But the checker infers that from the spell's length. On a quick store an agent follows a move sooner, and is excused unless it has stored a beat. The exact rule is its first answer from that bucket. |
+| `WrongRouteTest` | Stricter | It gained two cases, and the others send the same routes. |
+| `StormsTest` | Stricter | It gained cases. The one that is expected to fail shows its bug in any of 20 timings, and so demands that all 20 pass before the bug counts as gone. |
+| `PowerCutTest` | Stricter | Both sizes must bring nine tenths of the slots home. |
+| `LateDataTest` | As strict | It reads only after the guard has said that a successor may act, which is when the promise begins. |

@@ -23,3 +23,49 @@ For 730060, two other fixes lost on paper. Killing the apps that are stopping wo
 `FalseMissTest` passed or failed with the trace. A refused beat is followed by a read, and no beat is sent until that is answered. The read had the usual back-off of up to a second, so a box got six tries in four seconds.
 It now has the beat's own back-off, which aims at the end of the lease. In 20 spells of 404s that end 0.8 s before the apps must stop, a box lapsed four times before, and never after.
 With 0.6 s it lapsed nine times, and then once. Beating on during the read would close that too, but costs a refused put for each slow read in a brown-out.
+
+## The campaigns for a lost site
+
+The aim was 20,000 fresh small seeds and 100 of the reference size, all passing. **It was not met:** the machine was shared, so fewer ran, and some failed.
+Each campaign but that of volumes was stopped early. Its count is the last that it printed, and a seed that was still running is not counted.
+
+| at | size | from seed | ran | failed |
+|---|---|---|---|---|
+| 27592fe1, before the fixes | small | 91000000 | 7,515 | 2 |
+| 0f979220, the first run | small | 92000000 | 11,820 | 1 |
+| | reference | 92100000 | 12 | 1 |
+| | volume | 92200000 | 1,000 | 0 |
+| | files | 92300000 | 499 | 2 |
+| 32125609 | small | 92020000 | 1,706 | 0 |
+| | files | 92310000 | 230 | 0 |
+
+| seed, at | checker | cause | fix |
+|---|---|---|---|
+| 115, 5a191eb8 | `BlameHasCause` | A suspect's turn was stored before its image was fetched. A job that only waited for a registry was on trial at two deaths. An app that a beat listed as starting also counted as having run. | The turn is taken at the launch, and only an app that had become ready was seen to run. |
+| 7400223, before 27592fe1 | `EarlyRunsHold` | The dead box's last beat gave the age of the run before a deploy, and heirs took it for the new version's. A version that was only set had the same hole. | The beat says which version the age is of. |
+| 91000898, 27592fe1 | `JobsHold` | As 710594, but the job had no result yet. Its heir ran it for last year's time, and then for this year's. | The binding stores the time that was owed. Format 3 cannot, and keeps the old guess. |
+| 91005998, 27592fe1, and files 92300366, 0f979220 | `Recovers` | An app was set to a sound server while its earlier version hung as a job. A `set` stops no run, so it is dark until the `job-timeout`. | 1e1d1256, in the checker. It demands that end, and then checks everything again. Both seeds pass with it. |
+| 92003490, 0f979220 | `DeathKnownIn45` | A warden that slept through a move doubted a dead box's last beat. | [Open](bugs/seed-92003490-sleeper-doubts-a-beat-after-a-move.md) |
+| Reference 92100003, 0f979220 | `Recovers` | A third `recover` in a row was still running. | [Open](bugs/G200-two-recoveries-outlast-the-last-check.md) |
+| Files 92300364, 0f979220 | `FilesKept` | An app was deleted, and an import gave its id to a new one. The checker demanded the deleted app's files of it. | None yet. The seed passes if the checker forgets an app's writes once its deletion has finished. |
+
+The first three have scripted tests that failed before the fixes, in `HarmfulImagesTest` and `JobsTest`. Their seeds were not replayed with the fixes.
+For 115, giving up the turn when the image is found missing lost on paper: each try would still be named for a moment, and cost two writes.
+
+**Alarms.** A cut edge raised more than three alarms in 4 of 20 timings, since it found boxes silent two by two. Counting the alarms that still stand on one sign left one of eight timings failing.
+A pair now also needs room for both to turn out false, and none of the 20 fails.
+
+**Not fixed.** In other timings than their own, three tests of `EarlyNoticeTest` failed before these changes too. Only one was traced: a box that had paused for 2 s read an edge's old complaint 12 ms before that edge
+said that it reached the box again. It took itself for unreachable, and handed all its apps over.
+
+**Planted bugs,** at 0f979220. Only seven were hunted.
+
+| bug | caught at seed |
+|---|---|
+| `06-a-reboot-proves-a-stop` | 18 |
+| `06-logbook-of-another-beat` | 167 |
+| `06-logbook-of-another-machine` | 480 |
+| `09-heir-wakes-unconfirmed` | 100 |
+| `20-held-back-app-starts` | 25 |
+| `24-risky-app-starts-early` | 85 |
+| `20-blame-without-evidence` | None, when the hunt was stopped short of 1,000 seeds. `BlameHasCause` catches it in `HarmfulAppTest`. |

@@ -17,6 +17,8 @@ The seed was replayed with a check that goes on after its first failure:
 
 So the fleet does recover. The promises set no deadline until `recover` has finished, and every slot was rebound within 22 s of that. Seed 7220010 [of 0.6.0](../campaigns-0.6.0.md#before-the-release) looks the same, and was not replayed.
 
+Reference seed 92100003 at 0f979220 looks the same. Bindings went back six times, and `recover` ran three times in a row, for 71 s, 86 s, and 79 s until the check failed. It was not run on past that.
+
 **Not tried.** Counting from the end of the last recovery, which loosens the check. Making `recover` faster: 25 s of each run is the wait for rides, and the rest is speed work.
 
 **Test.** `KnownGapsTest.sixHundredBoxesServeSoonAfterDamageThatComesAsARecoveryBegins` is expected to fail. It takes 174 s of the 130 allowed on a bucket that is 100 ms slower, which stands in for the move. Without that it took 120 s.
