@@ -2,14 +2,18 @@ package lamplighter.simulator.check;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.catalog.AppRow;
+import lamplighter.protocol.state.catalog.Row;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.store.Uplink;
 
 /**
  * No reply or commit gets out before all that its app had written is in the bucket (rule 25). And none lacks a write that was behind
@@ -26,6 +30,17 @@ public final class FilesKept extends Checker {
 
     FilesKept(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
+    }
+
+    /** A deletion takes the files. An import may then give a new app that id. */
+    @Override
+    public void catalogWritten(Uplink writer, Map<String, List<Row>> before) {
+        for (List<Row> rows : before.values()) {
+            AppRow was = AppRow.among(rows);
+            if (was != null && was.isDeleting() && history.catalog().app(was.id()) == null) {
+                confirmed.remove(was.id());
+            }
+        }
     }
 
     @Override
