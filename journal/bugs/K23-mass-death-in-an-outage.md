@@ -45,4 +45,4 @@ A box that was cut off was sealed 35 s after its last beat, and left the roster 
 **A near relation,** at seed 294 of a29e8b16. Every box loses power, and restarts with an address that is two moves old. An outage follows, and ends in a brown-out. The dead leave the roster 16.4 s after the return:
 1.5 s to the first answer, 2.1 s to follow the moves, 1.7 s to the first listing, a lease of watching, and 3.3 s for seals and a roster that operators keep writing.
 These agents started into a fleet with no live warden, so they have 45 s from first reaching the bucket. `DeathKnownIn45` counted those from 1.5 s before the outage, in which they could reach only the old address.
-It now passes over a spell of under 2 s at a former address. The product is unchanged.
+It now passes over a spell of under 2 s at a former address, if no request reached the cluster's own bucket in it. An independent review asked for that last condition. The product is unchanged.

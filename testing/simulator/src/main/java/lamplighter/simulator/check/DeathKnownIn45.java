@@ -41,7 +41,7 @@ final class DeathKnownIn45 extends Checker {
     /** A call that was lost in a cut is sent again within 2.5 s. */
     private static final long READ_AFTER_A_CUT = 3 * SECOND;
 
-    /** An agent that is given a former address has not reached the cluster's bucket in a shorter spell. It takes three slow calls. */
+    /** Three slow calls. An agent that is given a former address and has not reached the cluster in this time counts as if it had. */
     private static final long TO_FOLLOW_A_MOVE = 2 * SECOND;
 
     private static final long TOO_YOUNG_TO_DATE = 3 * SECOND;
@@ -116,7 +116,9 @@ final class DeathKnownIn45 extends Checker {
         for (BoxMachine box : fleet.boxes()) {
             if (box.inTouchSince() <= now()) {
                 spellsInTouch.computeIfAbsent(box, _ -> new TreeMap<>()).put(box.inTouchSince(), now());
-                if (box.hasTheClustersAddress() || now() - box.inTouchSince() >= TO_FOLLOW_A_MOVE) {
+                if (box.hasTheClustersAddress()
+                        || box.uplink().hasReachedTheClusterSince(box.inTouchSince())
+                        || now() - box.inTouchSince() >= TO_FOLLOW_A_MOVE) {
                     firstInTouch.putIfAbsent(box.agent(), box.inTouchSince());
                 }
             }

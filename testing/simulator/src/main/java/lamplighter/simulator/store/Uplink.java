@@ -25,6 +25,7 @@ public final class Uplink {
     private final World world;
     private final String name;
     private long roundTrip;
+    private long reachedTheClusterAt = Long.MIN_VALUE;
     private long cutUntil;
     private long rejectedUntil;
     private long rosterForbiddenUntil;
@@ -132,5 +133,14 @@ public final class Uplink {
     @Override
     public String toString() {
         return name;
+    }
+
+    void reachedTheCluster() {
+        reachedTheClusterAt = world.now();
+    }
+
+    /** Whether a request has arrived at the cluster's own bucket, and not only at one that it has left. */
+    public boolean hasReachedTheClusterSince(long time) {
+        return reachedTheClusterAt >= time;
     }
 }

@@ -145,6 +145,9 @@ final class VirtualBucket implements Bucket {
                 }
                 return;
             }
+            if (name.equals(store.whereabouts().address())) {
+                uplink.reachedTheCluster();
+            }
             world.counters().add(Load.REQUESTS);
             world.counters().add(call);
             if (uplink.rejects(point) || uplink.isLockedOutOf(name) || table.rejects(point)) {
