@@ -67,3 +67,52 @@ The next step is to keep those beats out of the claims' way. The witnessed fleet
 One run of e560063f killed all 600 boxes, and started them 10 s later with their disks (seed 1251411872). **It failed, and its timing is void.** The hub lost 30 to 60% to steal throughout, and 25 agents starting together kept each VM's 8 cores full for 10 to 15 s.
 The store then carried at most 2,300 requests a second, and some calls could not even connect. Half of the probed hostnames were not served 55 s after the restart, and 26 healthy boxes were sealed.
 It broke `deaths_known_in_45s`, and no other promise: one old incarnation was sealed 47.5 s after its last beat, 10 s of which no box ran. At least 487 agents sealed their own predecessors. The run was not repeated, so the target of 12 s is still measured only in the simulator.
+
+## The container fleet
+
+[The same fleet](../testing/fleet/README.md#on-separate-machines) as on one machine: 900 apps, the same images, databases of up to 64 MiB, 1,000 requests a second, a store throttled to 2,500, and a death every 15 s.
+Each box had one core and 3.5 GiB of a VM with two cores. The hub also held the registry, and its disk had no room for larger volumes. Two things differ. HAProxy relays all that enters or leaves a box, on the VM's other core.
+And a dead box is silent for its 10 s, where on one machine its connections are reset at once.
+
+| | cd192c9f | 5f429304 | 5f429304, longer | e560063f, witnessed |
+|---|---|---|---|---|
+| Seed | 418230771 | 418230771 | 905512837 | 260947118 |
+| Deaths; orphans | 40; 1,449 | 40; 1,393 | 70; 2,477 | 30; 1,090 |
+| **Dark p50; p90; p99** | 9.03; 25.42; never | **8.11; 16.14; 43.72** | 9.24; 19.18; 39.59 | 6.70; 12.21; 24.24 |
+| Over their target | 49% | 38% | 50% | 82% |
+| Orphans that never came back | 17 | 0 | 1, which saved just after the end, at 41.8 s | 0 |
+| Bystanders' failed requests | 32,836 | 1,039 | 15,226 | 1,846 |
+| Healthy boxes sealed | 0 | 0 | 0 | 1 |
+| Databases found whole, of 450 | 445 | 450 | 450 | 450 |
+| The hub's steal | 19% | 22% | 43% | 2% |
+
+No run broke a promise. No database was found damaged; the five missing above were not confirmed either way. "Bystanders" includes orphans that were still dark 5 s after their claim.
+One more run, at e560063f, was stopped unjudged after 145 s, to make room for the longer one.
+
+**A kernel for each box does not meet the target. The first deaths come near it, and then the fleet decays.**
+
+| deaths | cd192c9f: p50; p99; over target | 5f429304 |
+|---|---|---|
+| 1 to 10 | 7.48; 15.75; 11% | 7.43; 14.26; 8% |
+| 11 to 20 | 8.71; 27.61; 45% | 7.83; 24.27; 30% |
+| 21 to 30 | 10.38; 56.75; 59% | 9.77; 131.63; 55% |
+| 31 to 40 | 16.61; never; 80% | 10.05; 53.25; 58% |
+
+On one machine, ten deaths gave 9.4 s and 25.5 s at 27592fe1, with 57% over target. So the shared kernel did cost much, but runs of ten deaths had hidden a larger problem.
+
+**Empty boxes fill more slowly than deaths fill the others.** Deaths made about 130 orphans a minute, and rebalancing moved 26 apps a minute. All boxes began near 68% of their memory.
+After ten minutes 18 were over 88%, and 8 under 35%. Full boxes inherit little, so a late death's 48 orphans went to 5 boxes, where an early one's 30 went to 20. Those heirs were new, and had to unpack several bases on the core that also starts the apps.
+5f429304 lets a new box take several apps at once. That gave 48 moves a minute, and every orphan came back, but the boxes ended as uneven: 17 over 88%, and 7 under 35%.
+Its worst heir began ten fetches, and finished the first after 88 s; that VM lost 30% to steal. In both runs every slot was claimed within 8.1 s.
+
+The longer run's hub was too short of CPU to trust its timings, but it shows that the decay levels off: from the 11th death on, each ten had a p50 of 8.5 to 11 s.
+Nearly all its bystanders' failures were of one busy app, which once took 68 s to load. One app was held back as the likely cause of three deaths that the schedule had made, and 17 times a box logged that an app's early run was lost. None of these was traced.
+
+**With witnesses, the claim comes at 1.1 s,** and the median orphan runs at 1.9 s, has loaded at 6.4 s and saves at 6.7 s. Nearly all that is lost is in starts that share the heir's core, with no lease left to hide them.
+All but six of the bystanders' failures were `overloaded` answers of the busiest app, which was orphaned twice. The healthy box was sealed when its whole VM stood still for 4 s, with both cores in the kernel. Why is not known.
+
+## Not measured
+
+- 100 deaths, databases over 64 MiB, or deaths further apart than 15 s
+- The container fleet with 0.6.1, with a lost site, or without witnesses on a hub that lost nothing to steal
+- Delays between sites
