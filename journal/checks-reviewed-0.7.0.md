@@ -79,7 +79,7 @@ A third reader judged these, by reading them, up to 32125609.
 
 | check | verdict | why |
 |---|---|---|
-| `DeathKnownIn45` passes over a spell of under 2 s at a former address | **A little looser than the promise**; kept | The 45 s run from reaching the cluster's bucket, which seed 294's agents had not. But the checker infers that from the spell's length. On a quick store an agent follows a move sooner, and is excused unless it has stored a beat. The exact rule is its first answer from that bucket. |
+| `DeathKnownIn45` passes over a spell of under 2 s at a former address | **A little looser than the promise;** then tightened | The 45 s run from reaching the cluster's bucket, which seed 294's agents had not. But the checker infers that from the spell's length. On a quick store an agent follows a move sooner, and is excused unless it has stored a beat. The exact rule is its first answer from that bucket. A spell now counts once any request has arrived there; that last step had no second reader. |
 | `WrongRouteTest` | Stricter | It gained two cases, and the others send the same routes. |
 | `StormsTest` | Stricter | It gained cases. The one that is expected to fail shows its bug in any of 20 timings, and so demands that all 20 pass before the bug counts as gone. |
 | `PowerCutTest` | Stricter | Both sizes must bring nine tenths of the slots home. |

@@ -47,7 +47,7 @@ Each campaign but that of volumes was stopped early. Its count is the last that 
 | 91005998, 27592fe1, and files 92300366, 0f979220 | `Recovers` | An app was set to a sound server while its earlier version hung as a job. A `set` stops no run, so it is dark until the `job-timeout`. | 1e1d1256, in the checker. It demands that end, and then checks everything again. Both seeds pass with it. |
 | 92003490, 0f979220 | `DeathKnownIn45` | A warden that slept through a move doubted a dead box's last beat. | [Open](bugs/seed-92003490-sleeper-doubts-a-beat-after-a-move.md) |
 | Reference 92100003, 0f979220 | `Recovers` | A third `recover` in a row was still running. | [Open](bugs/G200-two-recoveries-outlast-the-last-check.md) |
-| Files 92300364, 0f979220 | `FilesKept` | An app was deleted, and an import gave its id to a new one. The checker demanded the deleted app's files of it. | None yet. The seed passes if the checker forgets an app's writes once its deletion has finished. |
+| Files 92300364, 0f979220 | `FilesKept` | An app was deleted, and an import gave its id to a new one. The checker demanded the deleted app's files of it. | The checker forgets an app's writes once its deletion has finished. A second reader agreed. |
 
 The first three have scripted tests that failed before the fixes, in `HarmfulImagesTest` and `JobsTest`. Their seeds were not replayed with the fixes.
 For 115, giving up the turn when the image is found missing lost on paper: each try would still be named for a moment, and cost two writes.
