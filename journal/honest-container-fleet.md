@@ -67,6 +67,23 @@ But three things are the product's own:
 - The guard's `runs` thread was among the sleepers, in `rtnl_newlink`. That would explain a guard that stops answering. It should never wait for that lock.
 - Standing fetches and sandboxes run at a low weight on a busy core. One that is preempted while it holds a lock would hold up all the others. That is a guess, since the holder was not recorded.
 
+### A later run that failed
+
+Each of these had ten deaths among 30 boxes on one VM, and volumes of up to 64 MiB. The first two are [discussed elsewhere](kernel-locks.md#the-lock-on-links-again).
+
+| commit | seed | verdict | orphans; never back | p50 | p99 | missed | bystanders' failed requests |
+|---|---|---|---|---|---|---|---|
+| 60ffebd0 | 715266382 | Failed: two agents exited | 338; 0 | 10.87 | 37.74 | 60% | 2 |
+| 27592fe1 | 118226504 | Passed | 353; 0 | 9.42 | 25.50 | 57% | 298 |
+| 302d67cf | 807061929 | **Failed:** a box exited before any fault | 347; **43** | 15.41 | | 77% | 4,846 |
+
+In the last, the VM's cores waited 1,673 s in all for its host's, against 241 s in the second. So its times are rough, but that may not be the whole cause.
+
+- Why the box exited is unknown, since its log was not kept. One healthy box was sealed.
+- Of the 30 worst orphans, 22 went to one box, and 20 of those had logged no image by the end. Placement and refilling had changed since the second run, and may be to blame.
+- One app, refused as `overloaded`, had 3,926 of the bystanders' failures.
+- Claims took 6.9 s at the median. All 429 databases that were read through, of 450, were whole.
+
 ## Small fleets
 
 These four ran side by side on that VM, on eight cores each. Times are in seconds, and with so few orphans the p99 is the longest.

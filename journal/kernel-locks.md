@@ -72,7 +72,7 @@ In the run with 156 apps, the slowest orphans had gone to a box that had replace
 
 - Where most takers are ready for other slots of an owner's, a slot with no heir goes to one of those. A newcomer gets its share when the owner evens out, and the last heir keeps the images until then.
 - An owner's note says whether an app has a volume, and the heir then starts its keeper.
-- An orphan with no standing heir passes over a box that has under half of its due, until the others' starts queue for 4 s. Its fetch waits for no planned move's. Both came after the last run of the full fleet, whose slowest orphans were such.
+- An orphan with no standing heir passes over a box that has under half of its due, until the others' starts queue for 4 s. Its fetch waits for no planned move's. Both came after the full fleet's passing run, whose slowest orphans were such. [The next run on one VM failed](honest-container-fleet.md#a-later-run-that-failed).
 
 ## Empty boxes refilled too slowly
 

@@ -82,6 +82,26 @@ Single deaths, one run each on such a VM, with no older release beside them:
 So the published p99 fell, but nearly every other figure rose, the median by 0.5 s. One run of each cannot say why. The report also saw descriptors grow in 10 of 19 boxes, by up to 696, and threads in 7, by up to 90.
 Heirs gain apps, which may explain it. That was not checked.
 
+## In turn with 0.6.1
+
+The drill of 0f979220 ran `scenarios/site.json` on one idle 32-core VM, with fresh seeds and a process for each box. The rows are in the order of the runs.
+**Every run whose load was kept saturated the machine,** so these compare costs in CPU. [Many machines](many-machines-0.7.0.md) give the times of a real fleet.
+
+| build | seed | dark p50 | p99 | max | not back in 20 s, of 3,742 | all rebound | bystanders' failed requests | bucket's requests a second, steady; peak | saturated for |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.6.1 | 718209888 | 17.51 | | | 567 | 19.52 | 94 | 1,226; 2,212 | 15 s |
+| 0f979220 | 749567846 | 12.16 | 13.37 | 13.50 | 0 | 11.45 | 0 | 495; 1,819 | 3 s |
+| 0.6.1 | 40020106 | 15.25 | 19.10 | 19.45 | 0 | 17.62 | 0 | 1,231; 2,561 | 12 s |
+| 0f979220 | 7890011 | 11.77 | 12.75 | 12.90 | 0 | 11.28 | 0 | 558; 2,275 | 3 s |
+| 0.6.1 | 713038455 | 18.82 | | | 1,345 | 19.91 | 4 | 1,069; 2,107 | 17 s |
+| 0f979220 | 307506355 | 11.56 | 12.58 | 12.72 | 0 | 11.81 | not kept | 516; 2,301 | not kept |
+| 51d5a806 | 880386476 | 12.47 | 13.20 | 13.38 | 0 | 12.24 | not kept | 542; 3,232 | not kept |
+
+No run broke a promise or sealed a healthy box. In the first three the drill itself fell 1.0 to 1.4 s behind. The steps were not kept.
+The one run of 51d5a806 has a p99 within the range of 0f979220, so this shows no gain between those two.
+
+An earlier run at a31524a4, with seed 842981747, gave 12.28, 13.49 and 13.64 s, and rebound all in 11.80 s. No bystander failed, and the machine was saturated for 5 s.
+
 ## What went wrong on the way
 
 **The simulator said that change 1 was enough.** But 600 boxes on one machine are short of CPU as soon as a site falls, and a request costs a young agent about 6 ms.

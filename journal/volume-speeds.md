@@ -5,6 +5,7 @@ a second, the keeper took 89 MB, and its uploads were in no budget.
 
 All real times here come from 32 cores that other work loaded to between 60 and 230. SQLite alone took about 18 ms of CPU for each MB there. So compare only figures in one row,
 which ran side by side or in turn. `python3 -m bench.volumes` repeats the final ones.
+One run on an idle VM, at 302d67cf, was cut off after 370 s while it still filled the volume of 4 GiB, and its figures were not kept.
 
 ## Filling
 
