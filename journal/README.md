@@ -180,6 +180,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [What 0.6.0 costs](costs-0.6.0.md)
 - [The container fleet, and judging format 3](container-fleet.md)
 - [The container fleet with real images and volumes](honest-container-fleet.md)
+- [Where the time goes, at full size](where-the-time-goes.md)
 - [A lost site and the container fleet, on many machines](many-machines-0.7.0.md)
 - [A lost site at the dense size, on many machines](many-machines-0.6.0.md)
 - [The figures from 0.4.0 to 0.6.0](figures-0.4.0-to-0.6.0.md)
