@@ -21,6 +21,7 @@ import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
+import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
 
@@ -32,6 +33,7 @@ final class Edge implements AutoCloseable {
     private static final int LINK_THREADS = 2;
 
     final ControlPlane control;
+    final BoxDialer dialer = BoxDialer.DIRECT;
 
     private final Node node;
     private final AdminServer admin;
@@ -60,13 +62,17 @@ final class Edge implements AutoCloseable {
                 new EdgeProfile(name, pool, identity.fingerprint(), Format.NEWEST, !(disk instanceof EdgeDisk.None));
         Context context = node.context();
         control = new ControlPlane(
-                context, profile, new TlsLinks(linkLoops, context.scheduler(), identity), new Upstreams(), disk);
+                context,
+                profile,
+                new TlsLinks(linkLoops, context.scheduler(), identity, dialer),
+                new Upstreams(),
+                disk);
         context.scheduler().execute(control::preload);
         context.scheduler().execute(() -> TargetCheck.startOnEdge(context, node.buckets(), name, control::roster));
         var view = new FleetView(control);
         proxyLoops = EventLoops.create("proxy", options.threads());
         var proxy = new Proxy(control.router(), options.trusted(), options.heldRequests(), node.metrics());
-        relay = Relay.toBoxes(proxyLoops, options.limits(), identity, proxy);
+        relay = Relay.toBoxes(proxyLoops, options.limits(), identity, dialer, proxy);
         changes = new CatalogChanges(
                 writer, control.catalog(), slot -> context.scheduler().execute(() -> control.tellOwner(slot)));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));

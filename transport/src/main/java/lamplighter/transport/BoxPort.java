@@ -61,17 +61,24 @@ public final class BoxPort {
 
     /** Returns the bound address. Draining or closing the relay closes the port; links stay until they are closed. */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-        return relay.listen(address, channel -> {
-            var lobby = new Lobby(channel);
-            channel.pipeline().addLast(lobby, new DiscardingHandler());
-            Future<String> peer = tls.handshake(channel);
-            peer.addListener(_ -> {
-                if (peer.isSuccess()) {
-                    lobby.check(peer.getNow());
-                } else {
-                    Sockets.closeNow(channel);
-                }
-            });
+        return relay.listen(address, this::accepted);
+    }
+
+    /** For a box that dials out: takes a connection that it made to an edge as if the port had accepted it. */
+    public void adopt(Channel channel) {
+        relay.adopt(channel, this::accepted);
+    }
+
+    private void accepted(Channel channel) {
+        var lobby = new Lobby(channel);
+        channel.pipeline().addLast(lobby, new DiscardingHandler());
+        Future<String> peer = tls.handshake(channel);
+        peer.addListener(_ -> {
+            if (peer.isSuccess()) {
+                lobby.check(peer.getNow());
+            } else {
+                Sockets.closeNow(channel);
+            }
         });
     }
 
@@ -106,17 +113,12 @@ public final class BoxPort {
                 }
                 resume();
             } else if (known) {
-                var _ = channel.deregister()
-                        .addListener(_ -> LINKS.register(channel).addListener(this::moved));
+                Sockets.move(channel, LINKS.next(), () -> {
+                    LinkChannel.accept(channel, protocol, links);
+                    resume();
+                });
             } else {
                 Sockets.closeNow(channel);
-            }
-        }
-
-        private void moved(Future<?> registered) {
-            if (registered.isSuccess() && channel.isActive()) {
-                LinkChannel.accept(channel, protocol, links);
-                resume();
             }
         }
 

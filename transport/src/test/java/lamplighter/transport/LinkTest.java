@@ -24,6 +24,7 @@ import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
+import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
@@ -86,7 +87,7 @@ class LinkTest {
         var member = new Member(1, "i", 1, new Profile("b", "p", address, key, 1, "v"), BoxState.SERVING);
         return edgeThread
                 .submit(() -> {
-                    var link = new TlsLinks(group, edgeThread, own).open(member, edge);
+                    var link = new TlsLinks(group, edgeThread, own, BoxDialer.DIRECT).open(member, edge);
                     link.send(HELLO);
                     return link;
                 })
@@ -102,6 +103,7 @@ class LinkTest {
         var socket = (EpollSocketChannel) Sockets.dialPinned(
                         group.next(),
                         "127.0.0.1:" + port,
+                        Sockets.CONNECT_TIMEOUT,
                         MutualTls.client(Chain.EDGE, MutualTls.LINK),
                         Chain.BOX.fingerprint())
                 .get(30, SECONDS);
@@ -148,7 +150,7 @@ class LinkTest {
     void oneEdgeKeepsManyLinksAtOnce() throws Exception {
         int count = 300;
         var profile = new Profile("b", "p", "127.0.0.1:" + port, Chain.BOX.fingerprint(), 1, "v");
-        var links = new TlsLinks(group, edgeThread, Chain.EDGE);
+        var links = new TlsLinks(group, edgeThread, Chain.EDGE, BoxDialer.DIRECT);
         for (int i = 0; i < count; i++) {
             var member = new Member(i, "i", 1, profile, BoxState.SERVING);
             edgeThread.execute(() -> links.open(member, edge).send(HELLO));

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.ConnectionQuota;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.MutualTls;
@@ -44,6 +45,7 @@ final class Loop {
     private final Limits limits;
     private final Handler handler;
     private final @Nullable MutualTls toBoxes;
+    private final BoxDialer dialer;
     private final Pool pool;
     private final IdleClients idleClients;
     private final ConnectionAcquirer acquirer;
@@ -57,7 +59,14 @@ final class Loop {
     private boolean draining;
     private boolean retired;
 
-    Loop(EventLoop eventLoop, Limits limits, Descriptors descriptors, Handler handler, @Nullable MutualTls toBoxes) {
+    Loop(
+            EventLoop eventLoop,
+            Limits limits,
+            Descriptors descriptors,
+            Handler handler,
+            @Nullable MutualTls toBoxes,
+            BoxDialer dialer) {
+        this.dialer = dialer;
         this.eventLoop = eventLoop;
         this.limits = limits;
         this.handler = handler;
@@ -109,7 +118,7 @@ final class Loop {
         }
         return key == null || toBoxes == null
                 ? checked(Sockets.dial(eventLoop, upstream.address(), connectTimeout), upstream)
-                : Sockets.dialPinned(eventLoop, upstream.address(), connectTimeout, toBoxes, key);
+                : dialer.dial(eventLoop, upstream.address(), connectTimeout, toBoxes, key);
     }
 
     private Future<Channel> checked(Future<Channel> dial, Upstream app) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import lamplighter.node.Listening;
+import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
@@ -37,24 +38,29 @@ public final class Relay implements AutoCloseable {
     private final Descriptors descriptors;
     private volatile @Nullable Channel listener;
 
-    private Relay(EventLoopGroup group, Limits limits, Handler handler, @Nullable MutualTls toBoxes) {
+    private Relay(EventLoopGroup group, Limits limits, Handler handler, @Nullable MutualTls toBoxes, BoxDialer dialer) {
         this.group = group;
         this.handler = handler;
         int count = (int) StreamSupport.stream(group.spliterator(), false).count();
         descriptors = new Descriptors(limits, count);
         for (EventExecutor executor : group) {
-            loops.put(executor, new Loop((EventLoop) executor, limits, descriptors, handler, toBoxes));
+            loops.put(executor, new Loop((EventLoop) executor, limits, descriptors, handler, toBoxes, dialer));
         }
     }
 
-    /** An edge's relay. */
+    /** An edge's relay, to boxes that listen. */
     public static Relay toBoxes(EventLoopGroup group, Limits limits, Identity own, Handler handler) {
-        return new Relay(group, limits, handler, MutualTls.client(own, MutualTls.HTTP));
+        return toBoxes(group, limits, own, BoxDialer.DIRECT, handler);
+    }
+
+    /** An edge's relay. */
+    public static Relay toBoxes(EventLoopGroup group, Limits limits, Identity own, BoxDialer dialer, Handler handler) {
+        return new Relay(group, limits, handler, MutualTls.client(own, MutualTls.HTTP), dialer);
     }
 
     /** A box's relay, which gets its connections from a {@code BoxPort}. */
     public static Relay toApps(EventLoopGroup group, Limits limits, Handler handler) {
-        return new Relay(group, limits, handler, null);
+        return new Relay(group, limits, handler, null, BoxDialer.DIRECT);
     }
 
     /**
@@ -87,19 +93,36 @@ public final class Relay implements AutoCloseable {
                 .group(acceptor, group)
                 .handler(backlog)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, boundedReads());
         var port = Listening.open(server, address, "--listen", channel -> {
             backlog.taken(channel);
-            descriptors.accepted(channel);
-            loopOf(channel).acquirer().makeRoom(0);
-            if (descriptors.isOverflowing()) {
-                Sockets.closeNow(channel);
-            } else {
-                accepted.accept(channel);
-            }
+            admit(channel, accepted);
         });
         listener = port.channel();
         return port;
+    }
+
+    /** Treats a connection that this process made, and has not read from, as one that its port accepted. */
+    public void adopt(Channel channel, Consumer<Channel> accepted) {
+        channel.config().setRecvByteBufAllocator(boundedReads());
+        Sockets.move(channel, group.next(), () -> {
+            channel.config().setAutoRead(true);
+            admit(channel, accepted);
+        });
+    }
+
+    private void admit(Channel channel, Consumer<Channel> accepted) {
+        descriptors.accepted(channel);
+        loopOf(channel).acquirer().makeRoom(0);
+        if (descriptors.isOverflowing()) {
+            Sockets.closeNow(channel);
+        } else {
+            accepted.accept(channel);
+        }
+    }
+
+    private static AdaptiveRecvByteBufAllocator boundedReads() {
+        return new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES);
     }
 
     /** Takes requests from an open connection. On its event loop only. */

@@ -10,6 +10,7 @@ import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.roster.Member;
+import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
@@ -18,9 +19,11 @@ import lamplighter.transport.tls.MutualTls;
 public final class TlsLinks implements Links {
     private final EventLoopGroup group;
     private final Executor protocol;
+    private final BoxDialer dialer;
     private final CompletableFuture<MutualTls> tls;
 
-    public TlsLinks(EventLoopGroup group, Executor protocol, Identity own) {
+    public TlsLinks(EventLoopGroup group, Executor protocol, Identity own, BoxDialer dialer) {
+        this.dialer = dialer;
         this.group = group;
         this.protocol = protocol;
         // Loading the native library takes a good part of an edge's start, which need not wait for it here.
@@ -33,7 +36,7 @@ public final class TlsLinks implements Links {
         return LinkChannel.open(
                 group.next(),
                 protocol,
-                loop -> Sockets.dialPinned(loop, box.address(), tls.join(), box.key()),
+                loop -> dialer.dial(loop, box.address(), Sockets.CONNECT_TIMEOUT, tls.join(), box.key()),
                 listener);
     }
 }

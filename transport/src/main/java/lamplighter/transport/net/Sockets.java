@@ -13,6 +13,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import lamplighter.node.HostPort;
@@ -21,7 +22,7 @@ import lamplighter.transport.tls.MutualTls;
 
 /** Opens and closes connections without ever blocking an event loop. Cancelling a dial closes its socket. */
 public final class Sockets {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    public static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
     private static final ChannelOption<Integer> TCP_MAXSEG = new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
 
@@ -57,10 +58,6 @@ public final class Sockets {
     }
 
     /** As {@link #dial}, and succeeds only once the peer has proved that it holds the key with this fingerprint. */
-    public static Future<Channel> dialPinned(EventLoop loop, String address, MutualTls tls, String key) {
-        return dialPinned(loop, address, CONNECT_TIMEOUT, tls, key);
-    }
-
     public static Future<Channel> dialPinned(
             EventLoop loop, String address, Duration connectTimeout, MutualTls tls, String key) {
         return AddressRace.start(
@@ -69,13 +66,19 @@ public final class Sockets {
                 resolved -> pin(loop, connect(loop, Sockets::toNode, resolved, connectTimeout), address, tls, key));
     }
 
+    /** As {@link #dial}, from a box to an edge. */
+    public static Future<Channel> dialNode(EventLoop loop, String address) {
+        return AddressRace.start(loop, address, resolved -> connect(loop, Sockets::toNode, resolved, CONNECT_TIMEOUT));
+    }
+
     private static Channel toNode() {
         Channel socket = EventLoops.sockets().newChannel();
         socket.config().setOption(TCP_MAXSEG, SEGMENT_BETWEEN_NODES);
         return socket;
     }
 
-    private static Future<Channel> pin(
+    /** The second half of {@link #dialPinned}, for a connection that was made in another way. */
+    public static Future<Channel> pin(
             EventLoop loop, Future<Channel> plain, String address, MutualTls tls, String key) {
         Promise<Channel> result = loop.newPromise();
         result.addListener(_ -> plain.cancel(false));
@@ -98,6 +101,27 @@ public final class Sockets {
             });
         });
         return result;
+    }
+
+    /** Gives an open channel to another loop. If that fails or the result has been cancelled, the channel is closed. */
+    public static void move(Channel channel, EventLoop loop, Promise<Channel> result) {
+        var _ = channel.deregister()
+                .addListener(_ -> loop.register(channel).addListener(registered -> {
+                    if (!registered.isSuccess() || !channel.isActive()) {
+                        result.tryFailure(new ClosedChannelException());
+                    } else if (!result.trySuccess(channel)) {
+                        closeNow(channel);
+                    }
+                }));
+    }
+
+    /** As above, and runs the task on that loop unless the channel has closed. */
+    public static void move(Channel channel, EventLoop loop, Runnable then) {
+        move(channel, loop, loop.<Channel>newPromise().addListener(moved -> {
+            if (moved.isSuccess()) {
+                then.run();
+            }
+        }));
     }
 
     /** Closes below TLS, whose goodbye would wait on a peer that may be dead. */
