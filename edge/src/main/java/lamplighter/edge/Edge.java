@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import lamplighter.edge.admin.EdgeApi;
+import lamplighter.edge.proxy.AccessLog;
 import lamplighter.edge.proxy.Proxy;
 import lamplighter.node.Meters;
 import lamplighter.node.Node;
@@ -15,6 +16,8 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.EdgeDisk;
+import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.move.TargetCheck;
@@ -24,6 +27,7 @@ import lamplighter.transport.link.TlsLinks;
 import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running edge: the control plane on the protocol thread, its links on threads of their own so that traffic delays no box's
@@ -40,6 +44,7 @@ final class Edge implements AutoCloseable {
     private final EventLoopGroup linkLoops = EventLoops.create("link", LINK_THREADS);
     private final EventLoopGroup proxyLoops;
 
+    private final @Nullable AccessLog accessLog;
     private final Relay relay;
     private final CatalogChanges changes;
     private final EdgeApi api;
@@ -71,7 +76,8 @@ final class Edge implements AutoCloseable {
         context.scheduler().execute(() -> TargetCheck.startOnEdge(context, node.buckets(), name, control::roster));
         var view = new FleetView(control);
         proxyLoops = EventLoops.create("proxy", options.threads());
-        var proxy = new Proxy(control.router(), options.trusted(), options.heldRequests(), node.metrics());
+        accessLog = options.accessLog(name, this::appOf, node.metrics());
+        var proxy = new Proxy(control.router(), options.trusted(), options.heldRequests(), node.metrics(), accessLog);
         relay = Relay.toBoxes(proxyLoops, options.limits(), identity, dialer, proxy);
         changes = new CatalogChanges(
                 writer, control.catalog(), slot -> context.scheduler().execute(() -> control.tellOwner(slot)));
@@ -91,6 +97,11 @@ final class Edge implements AutoCloseable {
         meters.gauge("box_connections", "Connections for requests to boxes, busy or idle.", relay::upstreamConnections);
     }
 
+    private @Nullable AppRef appOf(String hostname) {
+        Mapping mapping = control.catalog().lookup(hostname);
+        return mapping == null ? null : mapping.app().ref();
+    }
+
     /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */
     InetSocketAddress start(InetSocketAddress address) throws IOException {
         InetSocketAddress bound = relay.listen(address);
@@ -102,10 +113,18 @@ final class Edge implements AutoCloseable {
     /** Takes no more connections, and waits for the requests in hand. False if some were left after the timeout. */
     boolean drain(Duration timeout) {
         draining = true;
-        return relay.drain()
+        boolean drained = relay.drain()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+        flushAccessLog();
+        return drained;
+    }
+
+    private void flushAccessLog() {
+        if (accessLog != null) {
+            accessLog.flush();
+        }
     }
 
     /** Another process has its ports. */
@@ -139,6 +158,7 @@ final class Edge implements AutoCloseable {
     public void close() {
         api.close();
         relay.close();
+        flushAccessLog();
         node.close(); // Before the threads that its tasks use.
         var _ = linkLoops.shutdownGracefully();
         var _ = proxyLoops.shutdownGracefully();

@@ -2,11 +2,17 @@ package lamplighter.edge;
 
 import static lamplighter.transport.http.Limits.percentOfDescriptors;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.function.Function;
+import lamplighter.edge.proxy.AccessLog;
 import lamplighter.edge.proxy.TrustedProxies;
 import lamplighter.node.Durations;
 import lamplighter.node.Parsing;
 import lamplighter.protocol.routing.HeldRequests;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.transport.http.Limits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -90,6 +96,17 @@ final class ProxyOptions {
             converter = Durations.Converter.class,
             description = "How long an app may take to wake and begin its reply (default: 60s).")
     private Duration replyTimeout = Duration.ofMinutes(1);
+
+    @Option(
+            names = "--access-log",
+            paramLabel = "FILE",
+            description = "Appends a JSON line to it for each request. To rotate it, rename it.")
+    private @Nullable Path accessLog;
+
+    @Nullable
+    AccessLog accessLog(String edge, Function<String, @Nullable AppRef> apps, PrometheusRegistry metrics) {
+        return accessLog == null ? null : new AccessLog(accessLog, edge, InstantSource.system(), apps, metrics);
+    }
 
     TrustedProxies trusted() {
         return trusted;

@@ -13,7 +13,7 @@ public enum LogFormat {
     TEXT,
     JSON;
 
-    private static final DateTimeFormatter TIME =
+    static final DateTimeFormatter TIME =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
     /** @param event the protocol's event, or else the logger's short name */

@@ -20,20 +20,33 @@ import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.VersionHeader;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link RoutedRequest} on one of the relay's exchanges, and on that exchange's event loop. */
 final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler {
     private final Exchange exchange;
+    private final String hostname;
     private final ProxyMetrics metrics;
+    private final @Nullable AccessLog log;
+    private Decision.@Nullable Forward sent;
 
-    ProxiedRequest(Exchange exchange, String hostname, Routing routing, HeldRequests held, ProxyMetrics metrics) {
+    ProxiedRequest(
+            Exchange exchange,
+            String hostname,
+            Routing routing,
+            HeldRequests held,
+            ProxyMetrics metrics,
+            @Nullable AccessLog log) {
         super(hostname, routing, held);
         this.exchange = exchange;
+        this.hostname = hostname;
         this.metrics = metrics;
+        this.log = log;
     }
 
     @Override
     protected void forward(Decision.Forward route) {
+        sent = route;
         exchange.forward(Proxy.upstream(route.owner()), new Envelope(route.route(), isPatient()));
     }
 
@@ -104,6 +117,9 @@ final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler 
         Duration waited = finish();
         if (waited != null) {
             metrics.heldFor(waited);
+        }
+        if (log != null) {
+            log.add(exchange, hostname, sent);
         }
     }
 

@@ -17,7 +17,7 @@ import lamplighter.transport.http.Headers;
 public final class TrustedProxies {
     public static final TrustedProxies NONE = new TrustedProxies(List.of());
 
-    private static final AsciiString FOR = AsciiString.cached("X-Forwarded-For");
+    static final AsciiString FOR = AsciiString.cached("X-Forwarded-For");
     private static final AsciiString HOST = AsciiString.cached("X-Forwarded-Host");
     private static final AsciiString PROTO = AsciiString.cached("X-Forwarded-Proto");
     private static final AsciiString HTTP = AsciiString.cached("http");

@@ -143,7 +143,7 @@ class ProxyTest implements Routing {
 
     private void start(int seats, Duration patience) throws IOException {
         held = new HeldRequests(seats, patience);
-        relay = Relay.toBoxes(group, limits, KEY, new Proxy(this, TrustedProxies.NONE, held, metrics));
+        relay = Relay.toBoxes(group, limits, KEY, new Proxy(this, TrustedProxies.NONE, held, metrics, null));
         edge = relay.listen(ANY_PORT);
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)

@@ -53,6 +53,7 @@ public final class Exchange {
     private final @Nullable Envelope envelope;
     private final Duration edgesReplyTimeout;
     private final Expectation expectation;
+    private final Tally tally = new Tally();
     private String app;
     private Shares.@Nullable Place place;
 
@@ -120,6 +121,10 @@ public final class Exchange {
 
     public EventLoop eventLoop() {
         return inbound.channel().eventLoop();
+    }
+
+    public Tally tally() {
+        return tally;
     }
 
     public boolean isOpen() {
@@ -319,6 +324,8 @@ public final class Exchange {
             reject(malformed ? Rejection.BAD_BODY : Rejection.LARGE_BODY);
             return;
         }
+        tally.received(bytes);
+        observer.tallied();
         upload.add(piece.content(), last);
         if (!last) {
             moved(bytes);
@@ -356,6 +363,8 @@ public final class Exchange {
     void receivedInTunnel(ByteBuf bytes) {
         progressed();
         if (attempt != null) {
+            tally.received(bytes.readableBytes());
+            observer.tallied();
             moved(bytes.readableBytes());
             attempt.tunnel(bytes);
         } else {
@@ -532,7 +541,8 @@ public final class Exchange {
         progressedAt = System.nanoTime();
     }
 
-    long receivedAt() {
+    /** By {@link System#nanoTime}. */
+    public long receivedAt() {
         return receivedAt;
     }
 
@@ -592,6 +602,7 @@ public final class Exchange {
     }
 
     void finished(boolean keepAlive) {
+        tally.completed();
         if (!upload.hasEnded()) {
             inbound.lingerForSender();
         }

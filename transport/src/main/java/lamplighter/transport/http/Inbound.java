@@ -215,6 +215,11 @@ final class Inbound extends Connection {
     }
 
     private void sayLast(FullHttpResponse response) {
+        var answer = new Tally();
+        answer.replying(response);
+        answer.sent(response);
+        answer.completed();
+        loop.handler().rejected(peer(), answer);
         HttpUtil.setKeepAlive(response, false);
         date(response.headers());
         write(response);

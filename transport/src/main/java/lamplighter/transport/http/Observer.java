@@ -91,6 +91,9 @@ public interface Observer {
     /** The delivery is over, or is no longer worth waiting for. It may be called more than once, before or after {@link #ended}. */
     default void deliveryEnded() {}
 
+    /** The exchange's {@link Tally} has a new status, or more bytes. */
+    default void tallied() {}
+
     /** Called once: the reply was handed to the socket, or the client or the upstream went away. */
     default void ended() {}
 }

@@ -192,6 +192,8 @@ final class Reply {
         if (piece instanceof HttpResponse head) {
             head.setProtocolVersion(HttpVersion.HTTP_1_1);
             if (head.status().code() == SWITCHING_PROTOCOLS.code()) {
+                exchange.tally().replying(head);
+                exchange.observer().tallied();
                 switchProtocols(head);
                 return;
             }
@@ -199,8 +201,13 @@ final class Reply {
                 sendInterim(head);
                 return;
             }
+            exchange.tally().replying(head);
             frame(head);
         }
+        if (!headRequest) {
+            exchange.tally().sent(piece);
+        }
+        exchange.observer().tallied();
         boolean last = piece instanceof LastHttpContent;
         if (frames == null) {
             inbound.write(piece);
