@@ -36,6 +36,7 @@ import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.transport.BoxPort;
+import lamplighter.transport.call.CallServices;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.tls.Identity;
@@ -60,6 +61,7 @@ public final class Agent implements AutoCloseable {
     final Identity identity;
     final HostedApps apps;
     final Box box;
+    final CallServices calls;
 
     /** Completes when it may act for the box, which after an upgrade is once the last agent has retired. */
     final CompletableFuture<Void> acting = new CompletableFuture<>();
@@ -124,6 +126,7 @@ public final class Agent implements AutoCloseable {
                 node.context().scheduler(),
                 (key, verdict) -> made.join().edges().check(key, verdict),
                 link -> made.join().accept(link));
+        calls = port.calls();
         Profile profile = settings.profile(port.listen(settings.listen().resolve()), identity.fingerprint());
         side = SideContext.beside(node.context());
         box = new Box(

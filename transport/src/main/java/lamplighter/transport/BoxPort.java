@@ -19,6 +19,7 @@ import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.transport.call.CallServices;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.LinkChannel;
@@ -28,13 +29,14 @@ import lamplighter.transport.net.Sockets;
 import lamplighter.transport.tls.Identity;
 import lamplighter.transport.tls.MutualTls;
 
-/** A box's {@code --listen} port: links and requests, from known edges only. No byte is acted on before that check. */
+/** A box's {@code --listen} port: links, calls and requests, from known edges only. No byte is acted on before that check. */
 public final class BoxPort {
     private static final int CHECK_SECONDS = 10;
 
-    /** Links leave the thread that accepted them, so that no traffic can hold up a vouch. */
+    /** Links and calls leave the thread that accepted them, so that neither traffic nor a call can hold up a vouch. */
     private static final EventLoopGroup LINKS = EventLoops.create("link", 1);
 
+    private final CallServices calls = new CallServices();
     private final MutualTls tls;
     private final Relay relay;
     private final Executor protocol;
@@ -57,6 +59,10 @@ public final class BoxPort {
         this.protocol = protocol;
         this.isEdge = isEdge;
         this.links = links;
+    }
+
+    public CallServices calls() {
+        return calls;
     }
 
     /** Returns the bound address. Draining or closing the relay closes the port; links stay until they are closed. */
@@ -105,7 +111,8 @@ public final class BoxPort {
                 return;
             }
             judged = true;
-            if (!MutualTls.isLink(channel)) {
+            boolean isCall = MutualTls.isCall(channel);
+            if (!isCall && !MutualTls.isLink(channel)) {
                 if (known) {
                     relay.serve(channel);
                 } else {
@@ -114,7 +121,11 @@ public final class BoxPort {
                 resume();
             } else if (known) {
                 Sockets.move(channel, LINKS.next(), () -> {
-                    LinkChannel.accept(channel, protocol, links);
+                    if (MutualTls.isCall(channel)) {
+                        calls.accept(channel);
+                    } else {
+                        LinkChannel.accept(channel, protocol, links);
+                    }
                     resume();
                 });
             } else {

@@ -22,8 +22,10 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * plays a part, so a skewed clock changes nothing.
  */
 public final class MutualTls {
-    /** The protocol name that asks a box for the link. Any other connection speaks HTTP/1.1. */
+    /** The protocol names that ask a box for the link, and for a call. Any other connection speaks HTTP/1.1. */
     public static final String LINK = "lamplighter-link/1";
+
+    public static final String CALL = "lamplighter-call/1";
 
     public static final String HTTP = "http/1.1";
 
@@ -51,6 +53,7 @@ public final class MutualTls {
         return new MutualTls(
                 SslContextBuilder.forServer(own.privateKey(), own.certificate()).clientAuth(ClientAuth.REQUIRE),
                 LINK,
+                CALL,
                 HTTP);
     }
 
@@ -80,5 +83,9 @@ public final class MutualTls {
     /** Whether the finished handshake agreed on the link. */
     public static boolean isLink(Channel channel) {
         return LINK.equals(channel.pipeline().get(SslHandler.class).applicationProtocol());
+    }
+
+    public static boolean isCall(Channel channel) {
+        return CALL.equals(channel.pipeline().get(SslHandler.class).applicationProtocol());
     }
 }
