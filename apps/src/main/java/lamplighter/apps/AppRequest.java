@@ -108,6 +108,11 @@ public abstract class AppRequest {
         return false;
     }
 
+    /** Whether it runs a command beside its app. Its answer then says nothing of the app's health, nor of what the app has read. */
+    protected boolean isExec() {
+        return false;
+    }
+
     /** Whether it was answered with 502, as by a web server whose worker has died. That is no sign of life. */
     protected boolean isBadGateway() {
         return false;
@@ -169,7 +174,7 @@ public abstract class AppRequest {
     }
 
     private void noteLife() {
-        if (appReplies && recipient != null && !isBadGateway()) {
+        if (appReplies && recipient != null && !isBadGateway() && !isExec()) {
             recipient.answering();
         }
     }

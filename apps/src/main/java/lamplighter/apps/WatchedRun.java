@@ -141,7 +141,9 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         forwarded.add(request);
         request.gateBy(tenure.volume());
         request.handToApp(traffic.now());
-        hangs().asked(request);
+        if (!request.isExec()) {
+            hangs().asked(request);
+        }
         run().serve(request);
     }
 
@@ -188,10 +190,13 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
             return false;
         }
         activity.used();
-        unfinished().ended(request);
         if (forwarded.isEmpty()) {
             app.volume.fellIdle(this::hasRequests);
         }
+        if (request.isExec()) {
+            return false;
+        }
+        unfinished().ended(request);
         boolean unanswered = !request.hasReply() || request.isBadGateway();
         if (unanswered) {
             hangs().givenUp();

@@ -63,6 +63,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
     private @Nullable Runnable hangUp;
 
     private boolean outlastsExchange;
+    private Runnable atEnd = () -> {};
 
     AdmittedRequest(
             Exchange exchange,
@@ -133,6 +134,31 @@ final class AdmittedRequest extends AppRequest implements Observer {
             exchange.request().headers().set(Launcher.KEY_HEADER, key);
         }
         exchange.forward(upstream);
+    }
+
+    /** To the {@link ExecSession} that answers it. */
+    void forwardToSession(Upstream session, String key, RunFate ofRun) {
+        fate = ofRun;
+        exchange.request().headers().set(Launcher.KEY_HEADER, key);
+        exchange.forward(session);
+    }
+
+    void alsoAtEnd(Runnable task) {
+        Runnable earlier = atEnd;
+        atEnd = () -> {
+            earlier.run();
+            task.run();
+        };
+    }
+
+    @Override
+    protected boolean isExec() {
+        return requireNonNull(exchange.envelope()).isExec();
+    }
+
+    @Override
+    public boolean keepsUnreadMessages() {
+        return !isExec();
     }
 
     @Override
@@ -259,7 +285,9 @@ final class AdmittedRequest extends AppRequest implements Observer {
     public void replying(HttpResponse head) {
         VersionHeader.write(bindingVersion(), head.headers());
         badGateway = head.status().code() == BAD_GATEWAY.code();
-        if (head.status().code() == SWITCHING_PROTOCOLS.code()) {
+        if (isExec()) {
+            noteReply(ReplyKind.PLAIN); // Nobody opens it again, so a move gives it the drain timeout.
+        } else if (head.status().code() == SWITCHING_PROTOCOLS.code()) {
             webSocket = webSockets == null ? 0 : webSockets.note(appsAddress, requireNonNull(exchange.sentFrom()));
             noteReply(ReplyKind.WEBSOCKET);
         } else {
@@ -306,6 +334,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
 
     @Override
     public void ended() {
+        atEnd.run();
         if (writer != null) {
             writer.close();
         }

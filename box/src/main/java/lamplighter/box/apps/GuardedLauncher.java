@@ -38,6 +38,7 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Words;
+import lamplighter.runner.container.ContainerSettings;
 import lamplighter.runner.guard.GuardLink;
 import lamplighter.runner.guard.RunnerSettings;
 import lamplighter.runner.meter.LinuxMachine;
@@ -303,7 +304,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             public void started(int run, String address) {
                 machine.started(run, guard.membersOf(run));
                 if (address.contains("@")) {
-                    reach(launched, subject.app(), NetworkNamespace.parse(address.substring(address.indexOf('@') + 1)));
+                    reach(launched, subject.app(), networkAt(address));
                 } else {
                     socketsByRun.put(run, new RunSockets(sockets, address, guard.membersOf(run)));
                 }
@@ -334,6 +335,20 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
                 listener.gone(run, gaveUp ? Ending.interrupted("it gave up waiting for its state") : ending);
             }
         };
+    }
+
+    private static NetworkNamespace networkAt(String address) {
+        return NetworkNamespace.parse(address.substring(address.indexOf('@') + 1));
+    }
+
+    /** A guard of 0.6.1 made its sandboxes otherwise. */
+    @Override
+    public @Nullable ExecPlace execPlaceOf(int run, String address) {
+        return settings.kind() instanceof ContainerSettings containers
+                        && guard.canHoldRuns()
+                        && guard.membersOf(run) instanceof Members.OfCgroup members
+                ? new ExecPlace(containers, networkAt(address), members, settings.appNice())
+                : null;
     }
 
     private void reach(Launched run, AppRef app, NetworkNamespace network) {

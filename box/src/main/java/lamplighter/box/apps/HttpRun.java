@@ -52,6 +52,7 @@ public final class HttpRun implements AppRun, RunListener {
     private final EventLoop loop;
     private final AppRun.Listener listener;
     private final ChunkedUploads uploads;
+    private final Execs execs = new Execs();
 
     /** Null until an early run is adopted. */
     private @Nullable RunTenure tenure;
@@ -203,6 +204,7 @@ public final class HttpRun implements AppRun, RunListener {
     @Override
     public void gone(int run, Ending ending) {
         gone = true;
+        execs.runIsGone();
         if (Boolean.TRUE.equals(ending.outstayed())) {
             showed(Symptoms.Kind.KILLED_STOP);
         }
@@ -254,7 +256,9 @@ public final class HttpRun implements AppRun, RunListener {
     public void serve(AppRequest admitted) {
         var request = (AdmittedRequest) admitted;
         Upstream app = requireNonNull(upstream);
-        if (request.exchange().lacksLength() && !uploads.mayStream()) {
+        if (request.isExec()) {
+            execs.serve(request, launcher.execPlaceOf(id, address), requireNonNull(fate));
+        } else if (request.exchange().lacksLength() && !uploads.mayStream()) {
             request.prepareBody(uploads, app);
         } else {
             runsUntil = System.nanoTime()

@@ -111,6 +111,11 @@ public interface Launcher {
         return "";
     }
 
+    /** For a run that has started. Null unless it is a container that a command can enter. */
+    default @Nullable ExecPlace execPlaceOf(int run, String address) {
+        return null;
+    }
+
     /** Null for a run that has no processes. */
     default @Nullable HeldSockets webSocketsOf(int run) {
         return null;

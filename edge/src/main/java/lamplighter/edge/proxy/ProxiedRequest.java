@@ -23,7 +23,7 @@ import lamplighter.transport.http.VersionHeader;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RoutedRequest} on one of the relay's exchanges, and on that exchange's event loop. */
-final class ProxiedRequest extends RoutedRequest implements Observer, Scheduler {
+sealed class ProxiedRequest extends RoutedRequest implements Observer, Scheduler permits ExecRequest {
     private final Exchange exchange;
     private final String hostname;
     private final ProxyMetrics metrics;

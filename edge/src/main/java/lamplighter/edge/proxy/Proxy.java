@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
 import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Routing;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.http.AnswerCounter;
@@ -62,6 +63,16 @@ public final class Proxy implements Handler {
         } else {
             refuseHost(exchange, host);
         }
+    }
+
+    /** @param id that the app must have, or null for any */
+    public Handler forExec(String app, @Nullable AppId id) {
+        return exchange -> {
+            metrics.received();
+            var request = new ExecRequest(exchange, app, id, routing, held, metrics);
+            exchange.observe(request);
+            request.route();
+        };
     }
 
     private void refuseHost(Exchange exchange, String host) {

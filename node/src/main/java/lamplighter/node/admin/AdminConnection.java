@@ -12,7 +12,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -80,7 +79,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    public void handlerRemoved(ChannelHandlerContext context) {
         idle.remove(channel);
         changing.remove(channel);
         if (deadline != null) {
@@ -121,8 +120,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
             refuse(request, 400, "the URL has a bad % escape");
             return;
         }
-        boolean read =
-                request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+        boolean read = Exchange.isRead(request);
         Optional<Scope> granted = access.granted(read, path, request.headers().get(HttpHeaderNames.AUTHORIZATION));
         if (granted.isEmpty() && !access.hasTokens()) {
             bare(request).error(403, "this needs a token; start the node with --admin-token");

@@ -40,7 +40,7 @@ public final class AdminOptions {
             names = "--admin-token-file",
             paramLabel = "FILE",
             description =
-                    "Reads tokens from a file, one a line, each with an optional scope after it: read, apps (the default) or fleet.")
+                    "Reads tokens from a file, one a line, each with an optional scope after it: read, apps (the default), fleet or exec.")
     private @Nullable Path tokenFile;
 
     /** A server with no routes of the caller's yet, and not yet listening. */
@@ -97,7 +97,7 @@ public final class AdminOptions {
                         .findAny();
         if (scope.isEmpty() || tokens.put(words[0], scope.get()) != null) {
             throw new IllegalArgumentException(
-                    source + " must be a new token, and after it nothing but read, apps or fleet");
+                    source + " must be a new token, and after it nothing but read, apps, fleet or exec");
         }
     }
 }

@@ -2,6 +2,8 @@ package lamplighter.node.admin;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static io.netty.handler.codec.http.HttpHeaderValues.WEBSOCKET;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +58,15 @@ public final class Exchange {
         this.query = query;
         this.finished = finished;
         requestHeaders = request.headers();
-        isRead = request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+        isRead = isRead(request);
         body = ByteBufUtil.getBytes(request.content());
         headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
+    }
+
+    /** A WebSocket is none. Any page can have a browser open one, with the password that it has kept. */
+    static boolean isRead(FullHttpRequest request) {
+        return (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD))
+                && !request.headers().containsValue(UPGRADE, WEBSOCKET, true);
     }
 
     /** When it reached this machine, which may be long before it was read. */
@@ -73,6 +82,11 @@ public final class Exchange {
     public @Nullable String query(String name) {
         List<String> values = query.get(name);
         return values == null ? null : values.getFirst();
+    }
+
+    /** Each value of that parameter, in order. */
+    public List<String> queryValues(String name) {
+        return query.getOrDefault(name, List.of());
     }
 
     public Set<String> queryNames() {
@@ -134,6 +148,20 @@ public final class Exchange {
         // The listener comes first. Added after the write, from another thread, it could run after the client's next
         // request had come, which would then look pipelined.
         var _ = channel.writeAndFlush(response, channel.newPromise().addListener(_ -> finished.run()));
+    }
+
+    /** In place of an answer, gives the connection away, unread and with an empty pipeline. It still closes with the server. */
+    public void handOver(Consumer<Channel> taker) {
+        if (answered.getAndSet(true)) {
+            throw new IllegalStateException("the request was already answered");
+        }
+        channel.config().setAutoRead(false);
+        channel.eventLoop().execute(() -> {
+            if (channel.isActive()) {
+                channel.pipeline().toMap().values().forEach(channel.pipeline()::remove);
+                taker.accept(channel);
+            }
+        });
     }
 
     /** Answers 200 with a body that goes on until either side closes it. */

@@ -2,16 +2,18 @@ package lamplighter.node.admin;
 
 import java.util.Locale;
 
-/** What a token may do. Each includes those before it. */
+/** What a token may do. Each of the first three includes those before it. */
 public enum Scope {
     READ,
     /** Changes apps and hostnames. */
     APPS,
     /** Changes boxes and the cluster's settings. */
-    FLEET;
+    FLEET,
+    /** Runs commands in containers, which shows their secrets. It includes no other, and no other includes it. */
+    EXEC;
 
     boolean includes(Scope other) {
-        return compareTo(other) >= 0;
+        return this == EXEC ? other == EXEC : compareTo(other) >= 0;
     }
 
     @Override

@@ -27,7 +27,11 @@ final class RecentLookups {
         int place = hostname.hashCode() & (PLACES - 1);
         Answer answer = answers.byHash().get(place);
         if (answer == null || !answer.hostname().equals(hostname)) {
-            answer = new Answer(hostname, view.lookupWithProof(hostname));
+            answer = new Answer(
+                    hostname,
+                    hostname.startsWith(Routing.APP_MARK)
+                            ? view.lookupAppWithProof(hostname.substring(Routing.APP_MARK.length()))
+                            : view.lookupWithProof(hostname));
             answers.byHash().lazySet(place, answer);
         }
         return answer.found();

@@ -138,10 +138,10 @@ public final class Router implements Routing {
         Catalog.Lookup found = recent.lookup(view, hostname);
         if (found == null) {
             return isRead ? new Decision.Refuse(Refusal.UNKNOWN_HOSTNAME) : awaitRead(read);
-        } else if (found.mapping().isMoving()) {
+        } else if (found.isMoving()) {
             return new Decision.Hold(Refusal.MOVING);
         }
-        AppRow app = found.mapping().app();
+        AppRow app = found.app();
         Routes.Entry route = routes.get(app.slot());
         Decision obstacle = obstacle(app.slot(), route, wanted);
         if (obstacle != null || route == null) {
@@ -168,7 +168,7 @@ public final class Router implements Routing {
         }
         return new Decision.Forward(
                 new Route(
-                        hostname,
+                        hostname.startsWith(APP_MARK) ? "" : hostname,
                         app.ref(),
                         app.slot(),
                         route.generation(),
@@ -203,16 +203,15 @@ public final class Router implements Routing {
         if (found == null) {
             return reason == Refusal.STALE_CATALOG ? UNKNOWN_NAMES : new HeldRequests.Account(null, null);
         }
-        Mapping mapping = found.mapping();
-        Routes.Entry route = routes.get(mapping.slot());
+        Routes.Entry route = routes.get(found.app().slot());
         boolean forBucket = reason == Refusal.BUCKET_AWAY || (reason == Refusal.LEASE_LAPSED && isBucketAway());
         // In an outage a box that is dead as well must still keep to its share, since the others may be serving.
         boolean boxAnswers = route == null || !route.session().silence.isSuspected();
         if (reason == Refusal.STARTING || (forBucket && boxAnswers)) {
-            return new HeldRequests.Account(mapping.app().name(), null);
+            return new HeldRequests.Account(found.app().name(), null);
         }
         return new HeldRequests.Account(
-                mapping.app().name(),
+                found.app().name(),
                 route == null ? "" : route.session().member.incarnation(),
                 reason == Refusal.MOVING || reason == Refusal.NOT_OWNER);
     }

@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link RoutedRequest} needs from the {@link Router}. Any thread may call. */
 public interface Routing {
+    /** No hostname begins so. */
+    String APP_MARK = "@";
+
+    /** Stands for a hostname in a request that is for the app of that name. Its route has no hostname, and so obeys the app's whole fence. */
+    static String keyOfApp(String name) {
+        return APP_MARK + name;
+    }
+
     /** The number of the first read of the catalog to begin after this call, which has every change confirmed so far. */
     long nextRead();
 

@@ -35,6 +35,8 @@ final class Bundle {
     /** Every machine has this folder, and keeps no program in it. */
     static final Path FOLDER = Path.of("/dev/shm");
 
+    static final String RUNTIME_STATE = FOLDER + "/state";
+
     /** The sandbox sees it empty. The runtime has no use for it, yet fails if the box's own cgroup there is private. */
     private static final Path V1_FREEZER = Path.of("/sys/fs/cgroup/freezer");
 

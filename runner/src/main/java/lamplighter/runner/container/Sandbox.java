@@ -77,7 +77,7 @@ final class Sandbox {
         var command = List.of(
                 settings.runtime(),
                 "--root",
-                Bundle.FOLDER + "/state",
+                Bundle.RUNTIME_STATE,
                 "run",
                 "--bundle",
                 Bundle.FOLDER.toString(),

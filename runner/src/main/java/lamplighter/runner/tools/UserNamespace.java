@@ -39,6 +39,14 @@ public final class UserNamespace {
         return withoutSecrets(line);
     }
 
+    /** Runs the command as root in the namespaces that a process from {@link #builder} has made. */
+    public static ProcessBuilder joining(long pid, List<String> command) {
+        var line = new ArrayList<>(List.of("nsenter", "--target=" + pid, "--user", "--net", "--mount"));
+        line.addAll(List.of("--pid=/proc/" + pid + "/ns/pid_for_children", "--"));
+        line.addAll(command);
+        return withoutSecrets(line);
+    }
+
     /** With none of the box's variables, and outside its working folder. */
     private static ProcessBuilder withoutSecrets(List<String> command) {
         var builder = new ProcessBuilder(new ArrayList<>(command))

@@ -471,6 +471,11 @@ final class Attempt {
                     replied || was == State.DELIVERING);
             return;
         }
+        if (was == State.TUNNEL && !exchange.observer().keepsUnreadMessages()) {
+            loop.acquirer().forget(this);
+            connection.close();
+            return;
+        }
         if (was == State.TUNNEL && !exchange.isOpen() && mayHaveUnreadMessages(connection)) {
             loop.acquirer()
                     .forget(this); // Or visitors who send and leave would fill the places of an app that never reads.

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request's {@link Route}, as it travels from edge to box:
  * {@code Lamplighter-Route: SLOT SLOT_GENERATION GENERATION CATALOG_VERSION APP_ID APP HOSTNAME}; clients cannot send it and apps never see it.
- * Its proof is in {@code Lamplighter-Proof}.
+ * Its proof is in {@code Lamplighter-Proof}. A request of {@code apps exec} has no hostname, and the rest in {@code Lamplighter-Exec-Route}.
+ * A box of 0.6.1 finds no route in that, and so gives it to no app.
  *
  * @param patient whether it may wait at the box for as long as its app takes to start
  */
 public record Envelope(Route route, boolean patient) {
     private static final AsciiString PATIENT = AsciiString.cached("lamplighter-patient");
     private static final AsciiString ROUTE = AsciiString.cached("lamplighter-route");
+    private static final AsciiString EXEC_ROUTE = AsciiString.cached("lamplighter-exec-route");
     private static final AsciiString PROOF = AsciiString.cached("lamplighter-proof");
     private static final AsciiString REPLY_TIMEOUT = AsciiString.cached("lamplighter-reply-timeout");
     private static final Duration USUAL_REPLY_TIMEOUT = Duration.ofMinutes(1);
@@ -39,6 +41,10 @@ public record Envelope(Route route, boolean patient) {
         return route.app().name();
     }
 
+    public boolean isExec() {
+        return route.hostname().isEmpty();
+    }
+
     public void writeTo(HttpHeaders headers) {
         if (patient) {
             headers.set(PATIENT, "1");
@@ -51,14 +57,15 @@ public record Envelope(Route route, boolean patient) {
             headers.setInt(PROOF, route.proof());
         }
         headers.set(
-                ROUTE,
+                isExec() ? EXEC_ROUTE : ROUTE,
                 route.slot() + " " + route.slotGeneration() + " " + route.generation() + " " + route.catalog() + " "
-                        + route.app().id().text() + " " + app() + " " + route.hostname());
+                        + route.app().id().text() + " " + app() + (isExec() ? "" : " " + route.hostname()));
     }
 
     static @Nullable Envelope of(HttpHeaders headers) {
-        String[] fields = headers.get(ROUTE, "").split(" ", -1);
-        if (fields.length != 7) {
+        String visit = headers.get(ROUTE);
+        String[] fields = (visit != null ? visit : headers.get(EXEC_ROUTE, "") + " ").split(" ", -1);
+        if (fields.length != 7 || fields[6].isEmpty() == (visit != null)) {
             return null;
         }
         try {

@@ -46,6 +46,7 @@ final class Inbound extends Connection {
     private final RequestDecoder decoder;
     private final ArrayDeque<Object> backlog = new ArrayDeque<>(0);
     private @Nullable Exchange exchange;
+    private Handler handler;
     private boolean headRequest;
     private boolean dispatching;
     private boolean takesRequests = true;
@@ -58,6 +59,7 @@ final class Inbound extends Connection {
     Inbound(Channel channel, Loop loop) {
         super(channel);
         this.loop = loop;
+        handler = loop.handler();
         peer = (InetSocketAddress) channel.remoteAddress();
         decoder = new RequestDecoder(loop.limits());
         var encoder = new HttpResponseEncoder() {
@@ -88,6 +90,11 @@ final class Inbound extends Connection {
         advance();
     }
 
+    /** In place of its relay's, for its requests alone. */
+    void handleBy(Handler own) {
+        handler = own;
+    }
+
     private boolean isReadyForRequest() {
         return exchange == null && channel.isWritable();
     }
@@ -111,7 +118,7 @@ final class Inbound extends Connection {
             reject(rejection);
         } else {
             exchange = new Exchange(this, loop, request);
-            loop.handler().handle(exchange);
+            handler.handle(exchange);
         }
     }
 

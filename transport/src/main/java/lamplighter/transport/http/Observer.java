@@ -75,6 +75,11 @@ public interface Observer {
         return 0;
     }
 
+    /** Whether a WebSocket's messages are still delivered once its client has left. If not, the upstream is hung up on at once. */
+    default boolean keepsUnreadMessages() {
+        return true;
+    }
+
     /** Whether the app may be unable to read. */
     default boolean isFrozen() {
         return false;

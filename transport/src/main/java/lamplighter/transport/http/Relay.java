@@ -1,13 +1,18 @@
 package lamplighter.transport.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -135,6 +140,33 @@ public final class Relay implements AutoCloseable {
         } else {
             loop.add(channel);
         }
+    }
+
+    /**
+     * Takes over a connection from another port, with an empty pipeline, as if that head had just come on it.
+     *
+     * @param own handles its requests
+     * @param first sees all that is written to it, before that is encoded
+     */
+    public void adopt(Channel channel, String head, Handler own, ChannelHandler first) {
+        Runnable registered = () -> {
+            descriptors.accepted(channel);
+            channel.config()
+                    .setAllocator(ByteBufAllocator.DEFAULT)
+                    .setWriteBufferWaterMark(WriteBufferWaterMark.DEFAULT)
+                    .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES));
+            loopOf(channel).add(channel).handleBy(own);
+            channel.pipeline()
+                    .addLast(first)
+                    .fireChannelRead(Unpooled.copiedBuffer(head, US_ASCII))
+                    .fireChannelReadComplete();
+        };
+        var _ = channel.deregister()
+                .addListener(_ -> group.register(channel).addListener(done -> {
+                    if (done.isSuccess() && channel.isActive()) {
+                        registered.run();
+                    }
+                }));
     }
 
     private boolean dismissIdleClient(Loop own) {

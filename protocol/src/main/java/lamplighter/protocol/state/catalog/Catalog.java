@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * the buffer, which hides one in a leaf. Immutable.
  */
 public final class Catalog {
-    /** @param proof as in a {@link Route} */
-    public record Lookup(Mapping mapping, int proof) {}
+    /**
+     * @param isMoving as {@link Mapping#isMoving}
+     * @param proof as in a {@link Route}
+     */
+    public record Lookup(AppRow app, boolean isMoving, int proof) {}
 
     private final CatalogHead head;
     private final RouteProofs proofs;
@@ -138,7 +141,20 @@ public final class Catalog {
                 normalisedHost, name -> rowsAt(Range.positionOf(name), name, () -> hasChanged.set(true)));
         return mapping == null
                 ? null
-                : new Lookup(mapping, hasChanged.get() ? Route.NO_PROOF : proofs.of(mapping.app()));
+                : new Lookup(
+                        mapping.app(),
+                        mapping.isMoving(),
+                        hasChanged.get() ? Route.NO_PROOF : proofs.of(mapping.app()));
+    }
+
+    /** The same by an app's name. Null also if it is being made or deleted. */
+    public @Nullable Lookup lookupAppWithProof(String name) {
+        var hasChanged = new AtomicBoolean();
+        AppRow app = AppRow.among(rowsAt(Range.positionOf(name), name, () -> hasChanged.set(true)));
+        return app == null || app.status() == AppRow.Status.NEW || app.isDeleting()
+                ? null
+                : new Lookup(
+                        app, app.status() == AppRow.Status.MOVING, hasChanged.get() ? Route.NO_PROOF : proofs.of(app));
     }
 
     public @Nullable AppRow app(String name) {

@@ -34,7 +34,7 @@ class RouteProofsTest {
     @Test
     void aProofIsForOneAppSlotAndVersion() {
         Catalog.Lookup found = catalog(List.of(buffer, leaf), List.of()).lookupWithProof(name(0));
-        AppRef app = found.mapping().app().ref();
+        AppRef app = found.app().ref();
 
         assertThat(proves(app, 2, VERSION, found.proof())).isTrue();
         assertThat(proves(app, 3, VERSION, found.proof())).isFalse();
@@ -56,11 +56,10 @@ class RouteProofsTest {
             for (int n = 0; n < APPS; n++) {
                 Catalog.Lookup found = lookUpUnlessItFails(catalog, name(n));
                 if (found != null
-                        && (found.mapping().slot() != 2
-                                || !found.mapping().app().id().equals(id(n)))) {
+                        && (found.app().slot() != 2 || !found.app().id().equals(id(n)))) {
                     assertThat(found.proof()).as("app %d, bit %d", n, bit).isEqualTo(Route.NO_PROOF);
-                    olderRows += found.mapping().app().version() == 2 ? 1 : 0;
-                    otherWrongRows += found.mapping().app().version() == 2 ? 0 : 1;
+                    olderRows += found.app().version() == 2 ? 1 : 0;
+                    otherWrongRows += found.app().version() == 2 ? 0 : 1;
                 }
             }
             memory[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));

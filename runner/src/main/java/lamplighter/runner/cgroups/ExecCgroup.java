@@ -1,0 +1,57 @@
+package lamplighter.runner.cgroups;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import lamplighter.runner.process.ProcessGroups;
+import lamplighter.runner.run.Members;
+
+/**
+ * Holds the processes of one command of {@code apps exec}. It lies beneath its run's cgroup, so the guard freezes and kills them with
+ * the app, and they count against the app's limits. Any thread may use it.
+ */
+public final class ExecCgroup {
+    private static final Duration LOOK_GAP = Duration.ofMillis(10);
+
+    private final Cgroup run;
+    private final Cgroup own;
+    private final ProcessGroups groups;
+
+    /** @throws IOException also if the run is gone */
+    public ExecCgroup(Members.OfCgroup members, int nice) throws IOException {
+        run = new Cgroup(members.folder(), members.legacy());
+        own = new Cgroup(run.unified(), Map.of())
+                .child(RunCgroup.MAIN + "/" + BoxCgroup.uniqueName("exec"))
+                .create();
+        groups = new ProcessGroups(nice);
+    }
+
+    /** That of the run's enclosure. */
+    public String runsName() {
+        return run.name();
+    }
+
+    /** The process enters before it executes the builder's command. */
+    public Process spawn(ProcessBuilder builder) throws IOException {
+        var entrances = new ArrayList<>(List.of(own.unified() + "/cgroup.procs"));
+        entrances.addAll(run.legacyEntrances());
+        return groups.spawn(List.of(), builder, entrances);
+    }
+
+    /** Nothing can be spawned afterwards. */
+    public void kill() {
+        own.kill(); // First, or the command would take the runtime's death for the end of its input.
+        groups.kill();
+    }
+
+    /** Kills what is left, and waits until that is gone. */
+    public void remove() throws InterruptedException {
+        kill();
+        while (groups.hasLeader() || !own.remove()) {
+            Thread.sleep(LOOK_GAP);
+            own.kill();
+        }
+    }
+}
