@@ -16,14 +16,14 @@ Where Docker would kill a process unasked, the box asks first:
 | Any other | At once |
 
 Each has the whole timeout from its own signal, and the run four timeouts in all. One that does not handle the `STOPSIGNAL` gets SIGTERM.
-One that has had it from a wrapper gets [no second](../docs/limits.md#an-app-can-get-a-second-sigterm).
+One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-can-cost-an-app-its-last-commit).
 
 - An app with a longer timeout than its box's stops before its neighbours, so that their visitors do not wait.
 - `apps show` counts the stops that ended in a kill.
 
 ### Planned moves
 
-- A move needs a moment with no request open. To bring that moment about, the box holds back new requests that look like the long ones still open, by their method and path. So a long poll delays the next poll, and quick requests go on, but for a [known issue](../docs/known-issues.md#a-quick-request-waits-late-in-a-planned-move).
+- A move needs a moment with no request open. To bring that moment about, the box holds back new requests that look like the long ones still open, by their method and path. So a long poll delays the next poll, and quick requests go on, but for a [known issue](../docs/known-issues.md#a-planned-move-holds-requests-for-long).
 - Moves that only even out the load are called off rather than cut a request or a WebSocket.
 
 ### Starts and memory

@@ -84,7 +84,7 @@
 - A crafted image cannot exhaust the guard's memory, and a full disk does not fail the pin of `--app-image`. A container gets a slow first name server's answer, and not the second's denial.
 - A token for apps can no longer publish a box's files, or choose what a driver runs as root. Containers no longer reach private networks by default.
 - A box makes room early for a start of known size whose memory a neighbour has taken, so the kernel need not kill an app for it.
-- An app whose output goes straight to its own parent's standard input, as in `app >fifo & exec node format.cjs <fifo`, no longer dies of a broken pipe before its last commit, if the box may trace that parent. [Other pipes can still break](../docs/limits.md#an-apps-output-can-break-as-it-saves).
+- An app whose output goes straight to its own parent's standard input, as in `app >fifo & exec node format.cjs <fifo`, no longer dies of a broken pipe before its last commit, if the box may trace that parent. [Other pipes can still break](../docs/limits.md#a-wrapper-can-cost-an-app-its-last-commit).
 - An app under `npm start`, nested npm scripts or tini is no longer killed by a second SIGTERM before its last commit. Nor is a daemon that its start script signals, or an app whose script's trap runs after a foreground job.
 - A container that a driver's daemon starts after systemd has stopped the box no longer runs. Install the new `lamplighter-box.service` for that.
 - An app that logs through a pipe, as in `node app | tee log`, keeps its reader until it has exited.
