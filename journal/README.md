@@ -1,7 +1,7 @@
 # The journal
 
 Each page records one decision or measurement: the problem, the options that were tried, and their numbers. A page describes the code of its day,
-so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) has a page for each bug, with its cause and fix.
+so read [the manual](../README.md#manual) for what holds now. [The index of bugs](bugs/README.md) leads to a page for each, with its cause and fix.
 
 ## Leases and failure detection
 
@@ -60,7 +60,7 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [One pace for a lost site, and standbys that have read ahead](one-pace.md)
 - [An outside record of 0.7.0, and an independent test of its failover](outside-record-0.7.0.md)
 - [What the fixes of 0.6.1 cost](costs-0.6.1.md), and [leads that nobody has followed](leads-0.6.1.md)
-- [A history of events](events.md)
+- [A history of events](events.md), which did not ship
 
 ## Placement
 
@@ -122,8 +122,8 @@ so read [the manual](../README.md#manual) for what holds now. [`bugs/`](bugs) ha
 - [When an edge may shed](shedding.md)
 - [A death at the edges' peak](deaths-at-peak.md)
 - [The admin server and the store's XML stay as they are](admin-server-and-xml.md)
-- [A cursor that any edge can take](route-feed.md)
-- [What a box believes of a user's proxy](trusting-a-proxy.md)
+- [A cursor that any edge can take](route-feed.md), which did not ship
+- [What a box believes of a user's proxy](trusting-a-proxy.md), which did not ship
 - [Boxes that only dial out](dial-out.md)
 
 ## Stores, backups and upgrades

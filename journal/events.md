@@ -1,5 +1,7 @@
 # A history of events
 
+**Not shipped.** `events` is in no release. Its code is in [commit f4db03ba](refused-features.md).
+
 ## The problem
 
 Nothing said who had changed an app, or why it had moved an hour ago. `events` must answer from the bucket alone, through 200 creations and 20 deploys a

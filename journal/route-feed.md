@@ -1,5 +1,7 @@
 # A cursor that any edge can take
 
+**Not shipped.** The route feed is in no release. Its code is in [commit f4db03ba](refused-features.md).
+
 ## The problem
 
 A user's own proxy needs every route, and then each change, from whichever edge is up. A route has two sources. The catalog has one version number.

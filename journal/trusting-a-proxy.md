@@ -1,5 +1,7 @@
 # What a box believes of a user's proxy
 
+**Not shipped.** Support for a user's own proxy is in no release. Its code is in [commit f4db03ba](refused-features.md).
+
 ## The problem
 
 An edge tells a box the app, slot and generation, and the version of the catalog that it routed by. The box checks the version against the app's fence, and believes the rest.

@@ -6,7 +6,7 @@ Both name an issue by its page in journal/bugs: a Java test in `@ExpectedToFail`
 import re
 import unittest
 
-from testing.suite import java
+from testing.suite import bug_index, java
 from testing.suite.pool import ROOT
 
 PAGE = r"journal/bugs/([\w.-]+)\.md"
@@ -41,3 +41,7 @@ class KnownIssuesTest(unittest.TestCase):
         """Or a missed target of speed."""
         listed = set(re.findall(PAGE, self.page + (ROOT / "docs/performance.md").read_text()))
         self.assertEqual(set(), self.tested - listed)
+
+    def test_the_index_of_bugs_is_current(self) -> None:
+        """Its statuses come from these pages."""
+        self.assertTrue(bug_index.INDEX.read_text() == bug_index.index(), "run: python3 -m testing.suite.bug_index")
