@@ -75,6 +75,7 @@ public final class Agent implements AutoCloseable {
     private final Relay relay;
 
     private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private final CompletableFuture<Void> portClosed = new CompletableFuture<>();
     private @Nullable AdminServer admin;
     private volatile boolean leaving;
     private volatile @Nullable String illness;
@@ -127,7 +128,7 @@ public final class Agent implements AutoCloseable {
                 (key, verdict) -> made.join().edges().check(key, verdict),
                 link -> made.join().accept(link));
         calls = port.calls();
-        Profile profile = settings.profile(port.listen(settings.listen().resolve()), identity.fingerprint());
+        Profile profile = settings.profile(settings.open(port), identity.fingerprint());
         side = SideContext.beside(node.context());
         box = new Box(
                 node.context(),
@@ -139,7 +140,15 @@ public final class Agent implements AutoCloseable {
                 node.context().scheduler());
         side.scheduler().execute(() -> FailoverWarmUp.run(profile, new KeySigner(identity)));
 
-        LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
+        var _ = box.refused().thenAccept(this::refuse);
+        if (profile.dialsOut()) {
+            var dialOut = new DialOut(node.context(), box, port, identity);
+            var _ = acting.thenRun(dialOut::start);
+            var _ = portClosed.thenRun(dialOut::stop);
+            LOG.log(INFO, "box " + settings.name() + " dials out to the edges");
+        } else {
+            LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
+        }
     }
 
     public void serveAdmin(AdminServer server) throws IOException {
@@ -158,14 +167,18 @@ public final class Agent implements AutoCloseable {
                 .thenAcceptAsync(
                         objection -> {
                             if (objection.isPresent()) {
-                                LOG.log(ERROR, "box " + settings.name() + " will not join: " + objection.get());
-                                refused.complete(objection.get());
+                                refuse(objection.get());
                             } else if (!leaving) {
                                 box.start();
                             }
                         },
                         node.context().scheduler());
         return refused;
+    }
+
+    private void refuse(String why) {
+        LOG.log(ERROR, "box " + settings.name() + " will not join: " + why);
+        refused.complete(why);
     }
 
     CompletableFuture<Optional<String>> objectionToStore() {
@@ -248,6 +261,7 @@ public final class Agent implements AutoCloseable {
     }
 
     CompletableFuture<Void> drainConnections() {
+        portClosed.complete(null);
         return relay.drain().completeOnTimeout(null, delivery().toMillis(), MILLISECONDS);
     }
 
@@ -259,6 +273,7 @@ public final class Agent implements AutoCloseable {
     /** Another agent has its ports. */
     void retire() {
         retired.complete(null);
+        portClosed.complete(null);
         relay.retire();
         if (admin != null) {
             admin.retire();
@@ -290,6 +305,7 @@ public final class Agent implements AutoCloseable {
     @Override
     public void close() {
         halt();
+        portClosed.complete(null);
         relay.close();
         node.close();
     }

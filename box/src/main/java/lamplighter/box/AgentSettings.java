@@ -1,6 +1,6 @@
 package lamplighter.box;
 
-import java.net.InetSocketAddress;
+import java.io.IOException;
 import java.time.Clock;
 import java.util.SortedMap;
 import lamplighter.apps.AppTimeouts;
@@ -9,11 +9,13 @@ import lamplighter.node.upgrade.Installation;
 import lamplighter.protocol.state.app.Resources;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.s3.StoreConfig;
+import lamplighter.transport.BoxPort;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What every box needs, however it is started. A bad value is an {@link IllegalArgumentException}.
  *
+ * @param listen null for a box that dials out
  * @param advertise null for the address that {@code listen} is bound to
  */
 public record AgentSettings(
@@ -22,7 +24,7 @@ public record AgentSettings(
         double weight,
         SortedMap<String, String> labels,
         Resources capacity,
-        HostPort listen,
+        @Nullable HostPort listen,
         @Nullable HostPort advertise,
         StoreConfig bucket,
         Clock wallClock,
@@ -38,7 +40,10 @@ public record AgentSettings(
 
     public AgentSettings {
         var _ = new Profile(name, pool, "", "", weight, "");
-        if (advertise == null && listen.resolve().getAddress().isAnyLocalAddress()) {
+        if (listen == null && advertise != null) {
+            throw new IllegalArgumentException("--advertise does not go with --dial-out, which opens no port");
+        }
+        if (listen != null && advertise == null && listen.resolve().getAddress().isAnyLocalAddress()) {
             throw new IllegalArgumentException("Edges cannot connect to " + listen + ": add --advertise HOST:PORT");
         }
         if (advertise != null && advertise.port() == 0) {
@@ -49,10 +54,16 @@ public record AgentSettings(
         }
     }
 
-    Profile profile(InetSocketAddress bound, String key) {
-        HostPort address = advertise != null ? advertise : new HostPort(listen.host(), bound.getPort());
+    /** Opens the port, unless the box dials out. Returns the address for its profile. */
+    String open(BoxPort port) throws IOException {
+        if (listen == null) {
+            return Profile.DIAL_OUT;
+        }
+        int bound = port.listen(listen.resolve()).getPort();
+        return (advertise != null ? advertise : new HostPort(listen.host(), bound)).toString();
+    }
 
-        return new Profile(
-                name, pool, address.toString(), key, weight, Installation.runningRelease(), labels, capacity);
+    Profile profile(String address, String key) {
+        return new Profile(name, pool, address, key, weight, Installation.runningRelease(), labels, capacity);
     }
 }

@@ -57,11 +57,15 @@ final class BoxOptions {
 
     @Option(
             names = "--listen",
-            required = true,
             paramLabel = "H:P",
             converter = HostPort.Converter.class,
             description = "Where edges connect. Nobody else is let in.")
-    private HostPort listen;
+    private @Nullable HostPort listen;
+
+    @Option(
+            names = "--dial-out",
+            description = "In place of --listen: opens no port, and connects to each edge's --box-listen.")
+    private boolean dialOut;
 
     @Option(
             names = "--advertise",
@@ -145,6 +149,9 @@ final class BoxOptions {
     /** Checks what picocli cannot, before anything is started. Returns how apps run: empty for the demo app. */
     Optional<RunnerSettings> check() throws IOException {
         try {
+            if (dialOut == (listen != null)) {
+                throw new IllegalArgumentException("Give exactly one of --listen and --dial-out");
+            }
             settings();
             healthCommand();
             cloud.check();
@@ -173,6 +180,7 @@ final class BoxOptions {
     private boolean isOnLoopback() {
         URI endpoint = bucket.config().endpoint();
         return endpoint != null
+                && listen != null
                 && Stream.of(
                                 listen.host(),
                                 Objects.requireNonNullElse(advertise, listen).host(),

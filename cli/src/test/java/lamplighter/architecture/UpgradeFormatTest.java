@@ -20,6 +20,7 @@ class UpgradeFormatTest {
             "box.Note",
             "edge.EdgeUpgrade$Offer",
             "edge.EdgeUpgrade$State",
+            "edge.EdgeUpgrade$TookOver",
             "runner.guard.ToGuard");
 
     private final Map<Class<?>, String> shapes = new HashMap<>();

@@ -182,7 +182,10 @@ public final class Cluster implements AutoCloseable {
     private Daemon node(List<String> wrapper, String role, String name, String... flags) {
         String listen = Launcher.freeAddress();
         String admin = Launcher.freeAddress();
-        var arguments = new ArrayList<>(List.of(role, "--name", name, "--listen", listen, "--admin", admin));
+        var arguments = new ArrayList<>(List.of(role, "--name", name, "--admin", admin));
+        if (!List.of(flags).contains("--dial-out")) {
+            arguments.addAll(List.of("--listen", listen));
+        }
         if (Stream.of(flags).noneMatch(flag -> flag.matches("--pool(=.*)?"))) {
             arguments.add("--pool=test");
         }

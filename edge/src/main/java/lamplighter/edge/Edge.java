@@ -6,9 +6,11 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import lamplighter.edge.admin.EdgeApi;
 import lamplighter.edge.proxy.AccessLog;
 import lamplighter.edge.proxy.Proxy;
+import lamplighter.node.HostPort;
 import lamplighter.node.Meters;
 import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
@@ -24,9 +26,9 @@ import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
-import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
+import lamplighter.transport.tunnel.EdgePort;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,7 @@ final class Edge implements AutoCloseable {
     private static final int LINK_THREADS = 2;
 
     final ControlPlane control;
-    final BoxDialer dialer = BoxDialer.DIRECT;
+    final EdgePort dialer;
 
     private final Node node;
     private final AdminServer admin;
@@ -59,12 +61,14 @@ final class Edge implements AutoCloseable {
             Node node,
             Context writer,
             ProxyOptions options,
+            @Nullable String boxAddress,
             AdminServer admin) {
         FailureClasses.initialise();
         this.node = node;
         this.admin = admin;
-        var profile =
-                new EdgeProfile(name, pool, identity.fingerprint(), Format.NEWEST, !(disk instanceof EdgeDisk.None));
+        var profile = new EdgeProfile(
+                name, pool, identity.fingerprint(), Format.NEWEST, !(disk instanceof EdgeDisk.None), boxAddress);
+        dialer = new EdgePort(identity, new ForBoxPort());
         Context context = node.context();
         control = new ControlPlane(
                 context,
@@ -103,8 +107,11 @@ final class Edge implements AutoCloseable {
     }
 
     /** Listens before it publishes its key, so that a second start on a taken port leaves the first undisturbed. */
-    InetSocketAddress start(InetSocketAddress address) throws IOException {
+    InetSocketAddress start(InetSocketAddress address, @Nullable HostPort forBoxes) throws IOException {
         InetSocketAddress bound = relay.listen(address);
+        if (forBoxes != null) {
+            dialer.listen(forBoxes.resolve());
+        }
         node.context().scheduler().execute(control::start);
         changes.startUpkeep();
         return bound;
@@ -137,6 +144,33 @@ final class Edge implements AutoCloseable {
         return relay.isInUse() || admin.hasConnections();
     }
 
+    private final class ForBoxPort implements EdgePort.Host {
+        @Override
+        public boolean isPublished() {
+            return control.isPublished();
+        }
+
+        @Override
+        public boolean isMember(String key) {
+            return membersWith(key).findAny().isPresent();
+        }
+
+        @Override
+        public void connected(String key) {
+            membersWith(key).map(Proxy::upstream).forEach(relay::closeIdle);
+        }
+
+        @Override
+        public long edgeAddresses() {
+            return control.edgeAddresses();
+        }
+
+        private Stream<Member> membersWith(String key) {
+            return control.roster().members().stream()
+                    .filter(box -> box.profile().key().equals(key));
+        }
+    }
+
     private final class Upstreams implements ControlPlane.Upstreams {
         @Override
         public void recall(Member box) {
@@ -159,6 +193,7 @@ final class Edge implements AutoCloseable {
         api.close();
         relay.close();
         flushAccessLog();
+        dialer.close();
         node.close(); // Before the threads that its tasks use.
         var _ = linkLoops.shutdownGracefully();
         var _ = proxyLoops.shutdownGracefully();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.edge.data.EdgeData;
@@ -84,6 +85,9 @@ public final class EdgeCommand implements Callable<Integer> {
     private CommandSpec command;
 
     @Mixin
+    private BoxPortOptions boxPort;
+
+    @Mixin
     private AdminOptions adminOptions;
 
     @Mixin
@@ -107,6 +111,7 @@ public final class EdgeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        String boxAddress = boxPort.address();
         logs.install(skew.clock());
         BucketAddress given = bucket.config().bucket();
         var succession = new Succession(command, bucket);
@@ -131,7 +136,12 @@ public final class EdgeCommand implements Callable<Integer> {
                         node,
                         writer.context(),
                         proxy,
+                        boxAddress,
                         admin)) {
+            if (predecessor != null) {
+                Optional.ofNullable(predecessor.offer(EdgeUpgrade.Offer.class).socket())
+                        .ifPresent(edge.dialer::succeed);
+            }
             HostPort adminAddress = admin.start();
             node.onMove(writer::follow);
             node.onMove(succession::follow);
@@ -140,13 +150,13 @@ public final class EdgeCommand implements Callable<Integer> {
                 node.onMove(move ->
                         kept.alsoAt(config.at(move.to(), System.getenv()).bucket()));
             }
-            var address =
-                    new HostPort(listen.host(), edge.start(listen.resolve()).getPort());
+            var address = new HostPort(
+                    listen.host(), edge.start(listen.resolve(), boxPort.listen).getPort());
             log.log(
                     Level.INFO,
                     "edge %s listens on %s for up to %d connections; its status page is http://%s/"
                             .formatted(name, address, proxy.limits().connections(), adminAddress));
-            var unfit = new CompletableFuture<String>();
+            var unfit = edge.control.refused().copy();
             var checked = StoreCheck.ofEdge(writer.wholeBucket(), writer.bucketAdmin()::isMinio)
                     .thenAccept(objection -> objection.ifPresent(unfit::complete));
             var upgrade = new EdgeUpgrade(edge, identity.join(), kept, () -> {

@@ -36,8 +36,12 @@ final class EdgeUpgrade implements Upgradable {
     /**
      * @param key for an edge without {@code --data}
      * @param heard the incarnations that answer the old process
+     * @param socket where it passes on the connections of boxes that dial out
      */
-    record Offer(byte[] key, Set<String> heard) {}
+    record Offer(byte[] key, Set<String> heard, @Nullable String socket) {}
+
+    /** To every retired process: where it gets those connections from now on. */
+    record TookOver(String socket) {}
 
     record State() {}
 
@@ -67,6 +71,7 @@ final class EdgeUpgrade implements Upgradable {
         }
         var _ = predecessor.awaitState(State.class);
         predecessor.takeOver();
+        predecessor.retired().forEach(earlier -> earlier.tell(new TookOver(edge.dialer.socket())));
     }
 
     private Stream<String> incarnations(boolean heard) {
@@ -77,7 +82,7 @@ final class EdgeUpgrade implements Upgradable {
 
     @Override
     public Offer offer() {
-        return new Offer(identity.encode(), incarnations(true).collect(Collectors.toSet()));
+        return new Offer(identity.encode(), incarnations(true).collect(Collectors.toSet()), edge.dialer.socket());
     }
 
     @Override
@@ -96,7 +101,7 @@ final class EdgeUpgrade implements Upgradable {
     @Override
     public void retire(Peer successor) {
         retiredAt = BootClock.now();
-        successor.listen(Object.class, _ -> {});
+        successor.listen(TookOver.class, note -> edge.dialer.retire(note.socket()));
         edge.retire();
         try {
             if (data != null) {

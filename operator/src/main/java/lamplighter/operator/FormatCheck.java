@@ -10,9 +10,7 @@ public final class FormatCheck {
     /** @param what names the feature, as in "a request id" */
     public static void requireNewest(Roster roster, String what) {
         if (roster.format() < Format.NEWEST) {
-            throw OperatorException.conflict(
-                    "%s needs format %d, and the cluster has format %d: upgrade every node, and run 'lamplighter cluster upgrade'"
-                            .formatted(what, Format.NEWEST, roster.format()));
+            throw OperatorException.conflict(Format.tooOld(roster.format(), what));
         }
     }
 }

@@ -13,12 +13,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import lamplighter.node.HostPort;
+import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.transport.http.Handler;
 import lamplighter.transport.http.Limits;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.http.Upstream;
+import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.EventLoops;
 import lamplighter.transport.tls.Identity;
+import lamplighter.transport.tunnel.TestTunnel;
 
 /** Client, edge relay, TLS, box relay, app. The test plays the client and the app, and may replace either decision. */
 final class Chain implements AutoCloseable {
@@ -29,6 +32,7 @@ final class Chain implements AutoCloseable {
 
     private final EventLoopGroup group = EventLoops.create("test", 1);
     private final ServerSocket appPort = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final TestTunnel tunnel;
     final Upstream app = Upstream.app("app", "127.0.0.1:" + appPort.getLocalPort());
     final Relay boxRelay;
     final Relay edgeRelay;
@@ -49,6 +53,10 @@ final class Chain implements AutoCloseable {
 
     /** @param appIdle for how long the box keeps a connection to the app */
     Chain(Limits edgeLimits, Duration appIdle) throws IOException {
+        this(edgeLimits, appIdle, false);
+    }
+
+    private Chain(Limits edgeLimits, Duration appIdle, boolean dialOut) throws IOException {
         var boxLimits =
                 new Limits(100, 300, Limits.BOX.headerBytes(), Long.MAX_VALUE, LONG, LONG, LONG, LONG, LONG, appIdle);
         appPort.setSoTimeout(30_000);
@@ -56,10 +64,21 @@ final class Chain implements AutoCloseable {
         var port = new BoxPort(BOX, boxRelay, Runnable::run, (key, verdict) -> isEdge.accept(key, verdict), _ -> {
             throw new AssertionError("no link was opened");
         });
-        box = new Upstream("box", HostPort.of(port.listen(ANY_PORT)).toString(), BOX.fingerprint());
+        tunnel = dialOut ? new TestTunnel(EDGE, BOX, port::adopt) : null;
+        box = new Upstream(
+                "box",
+                dialOut ? Profile.DIAL_OUT : HostPort.of(port.listen(ANY_PORT)).toString(),
+                BOX.fingerprint());
         onEdge = exchange -> exchange.forward(box);
-        edgeRelay = Relay.toBoxes(group, edgeLimits, EDGE, exchange -> onEdge.handle(exchange));
+        edgeRelay = Relay.toBoxes(
+                group, edgeLimits, EDGE, dialOut ? tunnel.port : BoxDialer.DIRECT, exchange -> onEdge.handle(exchange));
         edge = edgeRelay.listen(ANY_PORT);
+    }
+
+    /** For a test that {@link DialOutTest} runs again. */
+    static Chain of(Object test) throws IOException {
+        return new Chain(
+                limits(100, Long.MAX_VALUE, LONG), LONG, test.getClass().getEnclosingClass() == DialOutTest.class);
     }
 
     static Limits limits(int connections, long bodyBytes, Duration each) {
@@ -95,6 +114,9 @@ final class Chain implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (tunnel != null) {
+            tunnel.close();
+        }
         edgeRelay.close();
         boxRelay.close();
         appPort.close();

@@ -19,7 +19,7 @@ class GoingAwayTest {
     private static final String MASKED_PING = "\u0089\u0080abcd";
 
     @AutoClose
-    final Chain chain = new Chain();
+    final Chain chain = Chain.of(this);
 
     @AutoClose
     final RawClient client = chain.client();

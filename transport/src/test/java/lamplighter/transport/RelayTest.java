@@ -29,7 +29,7 @@ class RelayTest {
     static final String OK = "HTTP/1.1 200 OK\n" + KEPT + "Content-Length: 2\n\nok";
 
     @AutoClose
-    final Chain chain = new Chain();
+    final Chain chain = Chain.of(this);
 
     @AutoClose
     final RawClient client = chain.client();

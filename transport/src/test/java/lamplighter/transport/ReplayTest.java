@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A request may be sent again exactly when no app can have seen it. */
 class ReplayTest {
     @AutoClose
-    final Chain chain = new Chain();
+    final Chain chain = Chain.of(this);
 
     @AutoClose
     final RawClient client = chain.client();

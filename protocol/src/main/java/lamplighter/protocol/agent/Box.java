@@ -20,6 +20,7 @@ import lamplighter.protocol.agent.slots.Holdings;
 import lamplighter.protocol.agent.slots.SeenBinding;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.bucket.Failure;
@@ -79,6 +80,7 @@ public final class Box {
     private final ChoicesKeeper choices;
     private final MemoryKeeper memory;
     private final Set<Integer> uncheckedPages = new TreeSet<>();
+    private final CompletableFuture<String> refused = new CompletableFuture<>();
 
     private volatile @Nullable Incarnation current;
     private @Nullable Scope claiming;
@@ -130,10 +132,15 @@ public final class Box {
         lookForReports();
     }
 
+    /** Completes, with why, if the cluster cannot have a box like this one. It has then written nothing. Any thread may ask. */
+    public CompletableFuture<String> refused() {
+        return refused;
+    }
+
     /** Instead of {@link #start}, for an agent that is to take over from another. It only reads, and is ready once it knows the roster and the edges. */
     public void standBy(Runnable ready) {
         standsBy = true;
-        follower.refresh(() -> edges.check("", _ -> ready.run()));
+        follower.refresh(() -> edges.refresh(ready));
     }
 
     /** Runs the task once the roster of that epoch has been read, or a new read has not brought it. */
@@ -350,7 +357,9 @@ public final class Box {
             }
         } else if (current != null) {
             current.rosterRead();
-        } else if (claiming == null && !killing && !halted && drained == null) {
+        } else if (profile.dialsOut() && roster().format() < Format.NEWEST) {
+            refused.complete(Format.tooOld(roster().format(), "--dial-out"));
+        } else if (claiming == null && !killing && !halted && drained == null && !refused.isDone()) {
             claiming = new Scope(context);
             claimName(claiming.context());
         }

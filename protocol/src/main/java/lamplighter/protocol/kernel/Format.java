@@ -38,6 +38,12 @@ public final class Format {
         }
     }
 
+    /** Why a cluster of an older format cannot have the feature, which is named as in "a request id". */
+    public static String tooOld(int format, String feature) {
+        return "%s needs format %d, and the cluster has format %d: upgrade every node, and run 'lamplighter cluster upgrade'"
+                .formatted(feature, NEWEST, format);
+    }
+
     /** What a {@link Stated} field means. An absent field is read as 0. */
     public static int of(int stated) {
         return Math.max(stated, OLDEST);

@@ -362,7 +362,10 @@ final class BoxSession {
             if (equals(connection)) {
                 deadline.cancel();
                 connection = null;
-                hasAnswered = true;
+                // A box that dials out may not have learnt of a new edge yet.
+                if (!member.profile().dialsOut() || context.elapsed(startedAt, FIRST_CONTACT)) {
+                    hasAnswered = true;
+                }
                 silence.asked();
                 if (answered == 0) {
                     noteDial(false);

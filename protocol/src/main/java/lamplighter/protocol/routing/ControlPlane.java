@@ -3,12 +3,15 @@ package lamplighter.protocol.routing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Debouncer;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.catalog.CatalogFollower;
+import lamplighter.protocol.state.link.EdgeFinder;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.EdgeRegistration;
 import lamplighter.protocol.state.link.ToBox;
@@ -66,11 +69,14 @@ public final class ControlPlane {
     private final Debouncer review;
     private final RouteKeeper keeper;
     private final Router router;
+    private final boolean takesBoxes;
+    private final CompletableFuture<String> refused = new CompletableFuture<>();
 
     private boolean started;
     private @Nullable String halt;
     private long floor;
     private boolean wasReady;
+    private volatile long edgeAddresses;
 
     public ControlPlane(Context context, EdgeProfile profile, Links links, Upstreams upstreams) {
         this(context, profile, links, upstreams, new EdgeDisk.None(context.uniqueId()));
@@ -79,6 +85,7 @@ public final class ControlPlane {
     public ControlPlane(Context context, EdgeProfile profile, Links links, Upstreams upstreams, EdgeDisk disk) {
         this.context = context;
         this.upstreams = upstreams;
+        takesBoxes = profile.boxAddress() != null;
         follower = new RosterFollower(context, this::rosterChanged);
         waiters = new Waiters(context, this::router);
         publisher = new EdgeKeyPublisher(context, profile, this::published);
@@ -110,7 +117,10 @@ public final class ControlPlane {
         keeper = new RouteKeeper(context, disk, follower, catalog, publisher, sessions::callAll);
         demand = new Demand(context, routes, sessions);
         relay = new RosterRelay(context, follower, sessions, seen, demand);
-        reach = new ReachReporter(context, profile.name(), sessions, publisher::saw);
+        reach = new ReachReporter(context, profile.name(), sessions, listing -> {
+            edgeAddresses = EdgeFinder.digest(listing.edges());
+            publisher.saw(listing);
+        });
         router = new Router(context, follower, catalog, publisher, routes, sessions, demand, staleness, waiters, seen);
     }
 
@@ -143,6 +153,21 @@ public final class ControlPlane {
 
     public CatalogFollower catalog() {
         return catalog;
+    }
+
+    /** Completes, with why, if the cluster cannot have an edge like this one. Any thread may ask. */
+    public CompletableFuture<String> refused() {
+        return refused;
+    }
+
+    /** Whether boxes can find this edge's key in the bucket. Any thread may ask. */
+    public boolean isPublished() {
+        return publisher.isPublished();
+    }
+
+    /** What boxes that dial out are told, so that they notice a new edge. Any thread may ask. */
+    public long edgeAddresses() {
+        return edgeAddresses;
     }
 
     /** Whether boxes will not know this edge, because the fleet has too many. Any thread may ask. */
@@ -261,11 +286,16 @@ public final class ControlPlane {
         router.slotsOpen(roster().slots());
         if (follower.damage() != null && roster().halt() == null) {
             return;
-        } else if (publisher.isPublished()) {
+        } else if (takesBoxes && roster().format() < Format.NEWEST) {
+            refused.complete(Format.tooOld(roster().format(), "--box-listen"));
+            return;
+        }
+        if (publisher.isPublished()) {
             sessions.follow(roster());
             demand.passOn(roster());
-        } else if (started) {
-            publisher.begin();
+        }
+        if (started) {
+            publisher.begin(); // Even if it started from its disk: the directory may list it as it was then.
         }
     }
 

@@ -34,7 +34,8 @@ final class CampaignCommand implements Callable<Integer> {
 
     @Option(
             names = "--size",
-            description = "small (3 to 30 boxes, the default), reference (600), or volume (one volume, and no fleet).")
+            description =
+                    "small (3 to 30 boxes, the default), nat (which dial out), reference (600), or volume (one volume, and no fleet).")
     private Trial.Size size = Trial.Size.SMALL;
 
     @Option(names = "--threads", paramLabel = "N", description = "Seeds at once (default: one for each core).")

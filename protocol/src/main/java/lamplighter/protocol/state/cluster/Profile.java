@@ -13,7 +13,7 @@ import lamplighter.protocol.state.app.Resources;
 /**
  * What a box says of itself, unchanged for as long as its incarnation lasts, but for the release.
  *
- * @param address where edges reach it, as {@code host:port}
+ * @param address where edges reach it, as {@code host:port}, or {@link #DIAL_OUT}
  * @param key the fingerprint of its TLS key
  * @param version the release that it runs
  * @param capacity what it has for apps; zero where that is not known
@@ -33,6 +33,9 @@ public record Profile(
     /** The label, and its value, of a box that runs only apps whose definitions name an image. */
     public static final Map.Entry<String, String> NO_DEFAULT_APP = Map.entry("default-app", "none");
 
+    /** The address of a box that has no port, and connects to the edges. Format 3 has no such box. */
+    public static final String DIAL_OUT = "dial-out";
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
     public Profile {
@@ -50,6 +53,10 @@ public record Profile(
 
     public Profile on(String release) {
         return new Profile(box, pool, address, key, weight, release, labels, capacity);
+    }
+
+    public boolean dialsOut() {
+        return address.equals(DIAL_OUT);
     }
 
     public boolean hasDefaultApp() {

@@ -128,6 +128,16 @@ public final class EdgeDirectory {
         }
     }
 
+    /** Runs the task after a fresh read. */
+    public void refresh(Runnable then) {
+        check("", _ -> then.run());
+    }
+
+    /** As last read. */
+    List<EdgeProfile> known() {
+        return known;
+    }
+
     private boolean knows(String key) {
         return known.stream().anyMatch(edge -> edge.key().equals(key));
     }

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.state.cluster.Profile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an edge says of itself.
@@ -12,6 +14,7 @@ import lamplighter.protocol.state.cluster.Profile;
  * @param key the fingerprint of its TLS key
  * @param format the newest bucket format that it reads
  * @param keepsData whether it has a {@code --data}
+ * @param boxAddress where boxes that dial out reach it
  */
 public record EdgeProfile(
         String name,
@@ -20,9 +23,11 @@ public record EdgeProfile(
         int format,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean keepsData) {
+        boolean keepsData,
+
+        @Format4 @Nullable String boxAddress) {
     public EdgeProfile(String name, String pool, String key) {
-        this(name, pool, key, Format.NEWEST, false);
+        this(name, pool, key, Format.NEWEST, false, null);
     }
 
     public EdgeProfile {

@@ -124,7 +124,7 @@ public final class Campaign {
         return switch (size) {
             case VOLUME -> COUNTED_OF_A_VOLUME;
             case FILES -> COUNTED_OF_FILES;
-            case SMALL, REFERENCE -> COUNTED;
+            case SMALL, NAT, REFERENCE -> COUNTED;
         };
     }
 

@@ -66,6 +66,8 @@ public final class Trial {
         SMALL,
         /** A small fleet, most of whose apps have volumes. Its bucket is neither damaged nor moved. */
         FILES,
+        /** A small fleet in which all boxes, or every second one, dial out. */
+        NAT,
         /** 600 boxes and 40,000 hostnames. */
         REFERENCE,
         /** No fleet, but one volume and those who work on it. */
@@ -143,6 +145,10 @@ public final class Trial {
         }
         if (size == Size.FILES) {
             fleet.keepVolumes();
+        }
+        if (size == Size.NAT) {
+            int every = random.between(1, 2);
+            fleet.dialOut(box -> box % every == 0);
         }
         fleet.startBoxes();
         if (fleet.spec().settings().witness() && random.chance(0.7)) {

@@ -26,6 +26,7 @@ public final class Agent {
     private Box box;
     private final List<Runnable> sockets = new ArrayList<>();
     private @Nullable ModelKeeper keeper;
+    private @Nullable ModelDialer dialer;
     private boolean terminating;
     private boolean onlyTraffic;
 
@@ -44,6 +45,7 @@ public final class Agent {
             onlyTraffic = false;
         });
         process.execute(box::start);
+        dialOut(context);
         if (machine.fleet.mayMove()) {
             TargetCheck.startOnBox(context, machine.bucketsOf(process), profile.box(), box::roster);
         }
@@ -62,8 +64,16 @@ public final class Agent {
                         new ModelSigner(profile.key(), process)));
     }
 
-    void replaceBox(Box next) {
+    void replaceBox(Box next, Context context) {
         box = next;
+        dialOut(context);
+    }
+
+    private void dialOut(Context context) {
+        if (dialer != null) {
+            dialer.stop();
+        }
+        dialer = profile.dialsOut() ? new ModelDialer(this, box, context) : null;
     }
 
     /** SIGUSR2. */

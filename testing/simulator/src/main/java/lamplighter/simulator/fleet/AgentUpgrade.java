@@ -133,7 +133,7 @@ final class AgentUpgrade {
                 earlier.carrier = new Carrier(
                         retired.indexOf(earlier), order -> runs.traffic.execute(() -> earlier.requests.obey(order)));
             }
-            agent.replaceBox(next);
+            agent.replaceBox(next, life.context());
             next.restore(state.box());
             apps.restore(state.sizes());
             runs.passTo(

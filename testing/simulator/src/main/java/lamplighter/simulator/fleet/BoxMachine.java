@@ -24,6 +24,7 @@ public final class BoxMachine extends Machine {
 
     private final Hardware hardware;
     private final String address;
+    private final boolean dialsOut;
     private final double weight;
     private Agent agent;
     private int runs;
@@ -34,6 +35,7 @@ public final class BoxMachine extends Machine {
     BoxMachine(SimulatedFleet fleet, String name, String pool, String address, double weight, BoxSize size) {
         super(fleet, name, pool);
         this.address = address;
+        this.dialsOut = fleet.dialsOut(fleet.boxes().size());
         this.weight = weight;
         this.hardware = new Hardware(world.timeline(), size);
         this.logbook = new ModelLogbook(this, address);
@@ -170,7 +172,7 @@ public final class BoxMachine extends Machine {
                 new Profile(
                         name(),
                         pool(),
-                        address,
+                        dialsOut ? Profile.DIAL_OUT : address,
                         address + "#" + ++runs,
                         weight,
                         "sim",

@@ -28,18 +28,20 @@ final class Connection {
         this.boxEnd = new End<>(agent.process(), new Pipe(agent.machine(), edge));
         edgeEnd.listener = listener;
         edge.onReset(() -> edgeEnd.close(boxEnd));
-        edgeEnd.out.sendToKernel(() -> {
-            if (agent.machine().refusesConnectionsFrom(edge)) {
-                boxEnd.close(edgeEnd);
-                return;
-            }
-            agent.onReset(() -> boxEnd.close(edgeEnd));
-            if (agent.process().isAlive()) {
-                agent.process().execute(() -> agent.box().edges().check(edgeKey, this::handshake));
-            } else {
-                agent.resetSockets();
-            }
-        });
+        if (agent.profile().dialsOut()) {
+            edge.port()
+                    .callBack(
+                            agent,
+                            HANDSHAKE_TIMEOUT,
+                            () -> {
+                                if (!edgeEnd.closed) {
+                                    knock(edge, edgeKey);
+                                }
+                            },
+                            edgeEnd::hangUp);
+        } else {
+            knock(edge, edgeKey);
+        }
         edge.process().after(HANDSHAKE_TIMEOUT, () -> {
             if (!established) {
                 edgeEnd.hangUp();
@@ -71,6 +73,21 @@ final class Connection {
                 edgeEnd.close(boxEnd);
             }
         };
+    }
+
+    private void knock(EdgeMachine edge, String edgeKey) {
+        edgeEnd.out.sendToKernel(() -> {
+            if (agent.machine().refusesConnectionsFrom(edge)) {
+                boxEnd.close(edgeEnd);
+                return;
+            }
+            agent.onReset(() -> boxEnd.close(edgeEnd));
+            if (agent.process().isAlive()) {
+                agent.process().execute(() -> agent.box().edges().check(edgeKey, this::handshake));
+            } else {
+                agent.resetSockets();
+            }
+        });
     }
 
     private void handshake(boolean trusted) {

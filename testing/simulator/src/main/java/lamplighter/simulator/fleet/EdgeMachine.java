@@ -42,6 +42,7 @@ public final class EdgeMachine extends Machine {
     private VirtualProcess process;
     private Context context;
     private ControlPlane control;
+    private ModelEdgePort port;
     private Links links;
     private HostChanges changes;
     private final HeldRequests held = new HeldRequests(20_000, Duration.ofSeconds(25));
@@ -174,6 +175,10 @@ public final class EdgeMachine extends Machine {
         return control.router();
     }
 
+    ModelEdgePort port() {
+        return port;
+    }
+
     HeldRequests held() {
         return held;
     }
@@ -206,7 +211,12 @@ public final class EdgeMachine extends Machine {
     private void startProcess() {
         process = spawn(name());
         var profile = new EdgeProfile(
-                name(), pool(), name() + "#" + (disk == null ? ++keys : keys), Format.NEWEST, disk != null);
+                name(),
+                pool(),
+                name() + "#" + (disk == null ? ++keys : keys),
+                Format.NEWEST,
+                disk != null,
+                fleet.boxAddressOf(name()));
         links = (member, listener) -> {
             linksOpened++;
             return tampering(
@@ -225,6 +235,7 @@ public final class EdgeMachine extends Machine {
                 links,
                 new Upstreams(),
                 disk == null ? new EdgeDisk.None(context.uniqueId()) : disk.mount(context));
+        port = new ModelEdgePort(process, profile.key(), control);
         process.execute(control::start);
 
         changes = new HostChanges(

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import lamplighter.apps.Preparer;
@@ -18,6 +19,7 @@ import lamplighter.simulator.kernel.SeededRandom;
 import lamplighter.simulator.kernel.Timeline;
 import lamplighter.simulator.kernel.World;
 import lamplighter.simulator.store.VirtualStore;
+import org.jspecify.annotations.Nullable;
 
 /** A whole hosting platform on virtual time: a store, boxes, edges and an operator. */
 public final class SimulatedFleet {
@@ -40,6 +42,7 @@ public final class SimulatedFleet {
     private boolean harmIsOver;
     private boolean keepsVolumes;
     private boolean edgesHaveDisks;
+    private @Nullable IntPredicate dialers;
     private boolean mayMove;
     private long count;
     private int largestState = AppState.LEAST_BYTES;
@@ -189,6 +192,28 @@ public final class SimulatedFleet {
 
     boolean edgesHaveDisks() {
         return edgesHaveDisks;
+    }
+
+    /** Before any machine is added. The boxes with these numbers dial out, and every edge takes them. */
+    public void dialOut(IntPredicate numbers) {
+        dialers = numbers;
+    }
+
+    boolean dialsOut(int box) {
+        return dialers != null && dialers.test(box);
+    }
+
+    /** The {@code --box-advertise} of the edge with that name, or null. */
+    @Nullable
+    String boxAddressOf(String edge) {
+        return dialers == null ? null : edge + ":7000";
+    }
+
+    EdgeMachine edgeAt(String boxAddress) {
+        return edges.reversed().stream()
+                .filter(edge -> boxAddress.equals(boxAddressOf(edge.name())))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** For the boxes that start from now on. Otherwise their slots wait for no taker. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shipped {@link RoutedRequest}, on a model of the relay. */
 final class SimulatedRequest extends RoutedRequest {
+    private static final Duration CALL_BACK_TIMEOUT = Duration.ofSeconds(2);
+
     /** One sending of the request. It is over once its connection is. */
     private final class Attempt implements BoxRequest.Sender {
         final Decision.Forward route;
@@ -188,13 +190,39 @@ final class SimulatedRequest extends RoutedRequest {
         Agent agent = attempt.agent;
         boolean refused = (agent.machine().isPowered() && !agent.process().isAlive())
                 || agent.machine().refusesConnectionsFrom(edge);
+        if (!agent.profile().dialsOut()) {
+            send(attempt, refused);
+            return;
+        }
+        edge.port()
+                .connectionFor(
+                        agent,
+                        refused,
+                        CALL_BACK_TIMEOUT,
+                        () -> {
+                            if (attempt.equals(underWay)) {
+                                send(attempt, false);
+                            }
+                        },
+                        () -> {
+                            if (attempt.equals(underWay)) {
+                                leaveBox();
+                                dialFailed(route);
+                            }
+                        });
+    }
+
+    private void dialFailed(Decision.Forward route) {
+        edge.routing().dialFailed(route.owner().incarnation());
+        undelivered();
+    }
+
+    private void send(Attempt attempt, boolean refused) {
+        Agent agent = attempt.agent;
         attempt.sent = !refused;
         new Pipe(edge, agent.machine()).sendToKernel(() -> {
             if (refused) {
-                attempt.answer(() -> {
-                    edge.routing().dialFailed(route.owner().incarnation());
-                    undelivered();
-                });
+                attempt.answer(() -> dialFailed(attempt.route));
             } else if (agent.process().isAlive()) {
                 agent.apps().traffic.execute(() -> knock(attempt));
             } else {
