@@ -2,11 +2,20 @@ package lamplighter.apps;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.beat.VolumeUse;
 
 /** Hears what happens to a box's apps, for its log and its metrics. */
 public interface AppEvents {
     default void woke(String app, long generation, Duration took) {}
+
+    /** The run has its processes, and is the app's own. It may be said more than once. */
+    default void running(RunTenure tenure, AppRun run, LocalTick launchedAt) {}
+
+    /** Its {@linkplain AppRun#usage usage} is final. */
+    default void gone(AppRun run) {}
 
     /** Only of an orphan. */
     default void leftQueue(String app, Duration after) {}
@@ -40,6 +49,9 @@ public interface AppEvents {
     default void loadedVolume(String app, Duration took) {}
 
     default void openedVolume(String app, Duration took) {}
+
+    /** @param saves since the last time */
+    default void usedVolume(AppRef app, OptionalLong bytes, long saves) {}
 
     /** Unasked. */
     default void volumeEnded(String app, String why) {}

@@ -3,6 +3,7 @@ package lamplighter.apps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
@@ -76,6 +77,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     private @Nullable List<Runnable> afterReplacement;
 
     private LocalTick measuredAt = LocalTick.LONG_AGO;
+    private OptionalLong reportedBytes = OptionalLong.empty();
 
     /** @param ended is told why, if an open volume ends unasked */
     HeldVolume(BoxVolumes volumes, AppTenure tenure, Scheduler traffic, Consumer<String> ended) {
@@ -249,9 +251,9 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** About once a second. */
     void tend(Definition version) {
         if (loaded != null && loaded.isOpen()) {
-            volumes.survey.add(
-                    VolumeUse.of(tenure.app().name(), loaded.bytes(), version.volumeBytes(), trouble() != null),
-                    loaded.takeSaves());
+            volumes.survey.add(VolumeUse.of(
+                    tenure.app().name(), loaded.bytes().orElse(0), version.volumeBytes(), trouble() != null));
+            reportUse(loaded);
             if (!traffic.now().isBefore(recordedAt.plus(RECORD_EVERY)) && loaded.hasChanged()) {
                 record(loaded);
             }
@@ -259,6 +261,15 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (isInUse && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
             measuredAt = traffic.now();
             loaded.measure();
+        }
+    }
+
+    /** A volume that rests has nothing to report. */
+    private void reportUse(LoadedVolume volume) {
+        long saves = volume.takeSaves();
+        if (isInUse || saves > 0 || !volume.bytes().equals(reportedBytes)) {
+            reportedBytes = volume.bytes();
+            volumes.survey.used(tenure.app(), reportedBytes, saves);
         }
     }
 
@@ -395,6 +406,9 @@ final class HeldVolume implements LoadedVolume.Holder {
     public void changed() {
         if (isRetired()) {
             return;
+        }
+        if (loaded != null) {
+            reportUse(loaded);
         }
         LoadedVolume.End end = loaded == null ? null : loaded.end();
         owesMark |= end != null;

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -100,7 +101,7 @@ public final class LoadedVolume {
     private LocalTick askedAt = LocalTick.LONG_AGO;
     private @Nullable LocalTick unsavedSince;
     private long memoryBytes;
-    private long bytes;
+    private OptionalLong bytes = OptionalLong.empty();
     private long uncountedSaves;
 
     private LoadedVolume(Scheduler traffic, AppVolume volume, Function<Keeper.Listener, Keeper.Volume> source) {
@@ -185,7 +186,7 @@ public final class LoadedVolume {
     }
 
     /** What its files held when it was last measured. */
-    long bytes() {
+    OptionalLong bytes() {
         return bytes;
     }
 
@@ -393,7 +394,7 @@ public final class LoadedVolume {
 
         @Override
         public void measured(long held, long memory) {
-            bytes = held;
+            bytes = OptionalLong.of(held);
             memoryBytes = memory;
         }
 

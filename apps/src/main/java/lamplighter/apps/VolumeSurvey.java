@@ -1,7 +1,9 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.beat.VolumeUse;
 
 /** Sums up a box's open volumes at each survey of its apps, for its beat and its metrics. */
@@ -15,9 +17,13 @@ final class VolumeSurvey {
         this.events = events;
     }
 
-    void add(VolumeUse one, long newSaves) {
+    void add(VolumeUse one) {
         sum = sum.plus(one);
+    }
+
+    void used(AppRef app, OptionalLong bytes, long newSaves) {
         saves += newSaves;
+        events.usedVolume(app, bytes, newSaves);
     }
 
     VolumeUse finish(LocalTick now) {

@@ -304,6 +304,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     @Override
     public void started() {
+        host.events().running(tenure, run(), launchedAt);
         if (!activity.hasBegun()) {
             requireNonNull(listenWait).poll();
         } else if (state == State.WAKING) { // It is inherited, and may be too busy to pass a check.
@@ -314,6 +315,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     @Override
     public void ready() {
+        host.events().running(tenure, run(), launchedAt); // An adopted run may have started long ago.
         state = State.READY;
         if (!activity.hasBegun()) {
             activity.began(start == null ? host.startTimeout() : endStart());
@@ -365,6 +367,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     @Override
     public void gone(AppRun.Exit exit, String why) {
+        host.events().gone(run());
         // An adopted run may still fail of having waited. Only the start that follows at once can tell.
         if (wasEarly && !activity.hasBegun() && state != State.ENDING) {
             app.wants.setMadeWay(true);

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import lamplighter.apps.AppRequest;
+import lamplighter.box.usage.UsageMeter;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.Route;
@@ -27,6 +28,7 @@ import lamplighter.runner.sockets.UnreadBytes;
 import lamplighter.transport.http.Exchange;
 import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Shares;
+import lamplighter.transport.http.Tally;
 import lamplighter.transport.http.Target;
 import lamplighter.transport.http.Upstream;
 import lamplighter.transport.http.VersionHeader;
@@ -58,6 +60,9 @@ final class AdmittedRequest extends AppRequest implements Observer {
     private boolean gathering;
     private boolean badGateway;
     private boolean mayHaveLeftEdge;
+    private boolean isMetered;
+    private long meteredIn;
+    private long meteredOut;
 
     /** Null unless a delivery is awaited. */
     private @Nullable Runnable hangUp;
@@ -332,8 +337,34 @@ final class AdmittedRequest extends AppRequest implements Observer {
         noteUnreachable();
     }
 
+    /** A stream is counted as it goes. Until its reply begins, a request may still be refused, and sent to another box. */
+    @Override
+    public void tallied() {
+        if (exchange.tally().status() != 0) {
+            meter();
+        }
+    }
+
+    private void meter() {
+        Tally tally = exchange.tally();
+        UsageMeter usage = metrics.usage();
+        if (usage == null) {
+            return;
+        }
+        if (!isMetered && tally.refusal() == null && hasReachedApp()) {
+            isMetered = true;
+            usage.answered(route().app(), tally.status(), System.nanoTime() - exchange.receivedAt());
+        }
+        if (isMetered && tally.bytesIn() + tally.bytesOut() > meteredIn + meteredOut) {
+            usage.carried(route().app(), tally.bytesIn() - meteredIn, tally.bytesOut() - meteredOut);
+            meteredIn = tally.bytesIn();
+            meteredOut = tally.bytesOut();
+        }
+    }
+
     @Override
     public void ended() {
+        meter();
         atEnd.run();
         if (writer != null) {
             writer.close();

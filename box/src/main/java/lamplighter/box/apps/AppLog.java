@@ -5,7 +5,13 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import lamplighter.apps.AppEvents;
+import lamplighter.apps.AppRun;
+import lamplighter.apps.RunTenure;
+import lamplighter.box.usage.UsageMeter;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.beat.VolumeUse;
 
 /**
@@ -24,6 +30,25 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     public void woke(String app, long generation, Duration took) {
         metrics.woke(took.toNanos());
         LOG.log(routine, () -> "app " + app + " woke in " + took.toMillis() + " ms, at generation " + generation);
+    }
+
+    @Override
+    public void running(RunTenure tenure, AppRun run, LocalTick launchedAt) {
+        usage().ifPresent(usage -> usage.running(tenure, run, launchedAt));
+    }
+
+    @Override
+    public void gone(AppRun run) {
+        usage().ifPresent(usage -> usage.gone(run));
+    }
+
+    @Override
+    public void usedVolume(AppRef app, OptionalLong bytes, long saves) {
+        usage().ifPresent(usage -> usage.usedVolume(app, bytes, saves));
+    }
+
+    private Optional<UsageMeter> usage() {
+        return Optional.ofNullable(metrics.usage());
     }
 
     @Override

@@ -6,10 +6,12 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.Locale;
+import lamplighter.box.usage.UsageMeter;
 import lamplighter.node.Meters;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.transport.http.AnswerCounter;
+import org.jspecify.annotations.Nullable;
 
 /** What happens to a box's requests and apps. */
 public final class AppMetrics {
@@ -26,6 +28,7 @@ public final class AppMetrics {
     private final Counter volumeSaves;
     private final Counter volumeFailures;
     private volatile VolumeUse volumes = VolumeUse.NONE;
+    private volatile @Nullable UsageMeter usage;
 
     public AppMetrics(PrometheusRegistry registry) {
         var meters = new Meters(registry, "lamplighter_");
@@ -55,6 +58,17 @@ public final class AppMetrics {
         wakeTime = meters.seconds("wake", "From an app's first request until it listens.", new double[] {
             0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10
         });
+    }
+
+    /** Before the box serves. */
+    public void countUsageIn(UsageMeter meter) {
+        usage = meter;
+    }
+
+    /** Null in a box of the library, or of a group. */
+    @Nullable
+    UsageMeter usage() {
+        return usage;
     }
 
     void admitted() {

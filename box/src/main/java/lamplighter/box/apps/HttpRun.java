@@ -68,6 +68,7 @@ public final class HttpRun implements AppRun, RunListener {
     private final Set<Symptoms.Kind> shown = EnumSet.noneOf(Symptoms.Kind.class);
     private long runsUntil = System.nanoTime();
     private boolean gone;
+    private @Nullable RunUsage inTheEnd;
 
     private HttpRun(
             Launcher launcher,
@@ -204,6 +205,9 @@ public final class HttpRun implements AppRun, RunListener {
     @Override
     public void gone(int run, Ending ending) {
         gone = true;
+        if (ending.cpuNanos() != null) {
+            inTheEnd = new RunUsage(Duration.ofNanos(ending.cpuNanos()), Duration.ZERO, 0);
+        }
         execs.runIsGone();
         if (Boolean.TRUE.equals(ending.outstayed())) {
             showed(Symptoms.Kind.KILLED_STOP);
@@ -309,6 +313,9 @@ public final class HttpRun implements AppRun, RunListener {
 
     @Override
     public RunUsage usage() {
+        if (inTheEnd != null) {
+            return inTheEnd;
+        }
         RunUsage own = launcher.usage(id);
         return volume == null || own.equals(RunUsage.UNKNOWN)
                 ? own

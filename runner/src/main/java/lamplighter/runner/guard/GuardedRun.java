@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.StopTimeout;
+import lamplighter.runner.cgroups.Accounts;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.StopSignal;
 import lamplighter.runner.run.Connections;
@@ -504,6 +506,10 @@ final class GuardedRun implements LiveRun {
             endReserve();
             cleanUps.forEach(Runnable::run);
             if (enclosure != null) {
+                if (enclosure.members() instanceof Members.OfCgroup own) {
+                    // The agent reads it once a second, so a run's last moments would be free.
+                    new Accounts(Path.of(own.folder())).cpuNanos().ifPresent(cpu -> ending = ending.withCpu(cpu));
+                }
                 enclosure.remove();
             }
             agent.accept(new ToAgent.Gone(run.id(), ending));

@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * @param why for the log
  * @param leftProcesses whether any of its processes had to be killed
  * @param outstayed true if it was asked to stop, and was killed when its time was up. A guard of format 3 does not say.
+ * @param cpuNanos all that it used, if its cgroup tells
  */
 public record Ending(
         Kind kind,
         String why,
         boolean leftProcesses,
-        @Nullable Boolean outstayed) {
+        @Nullable Boolean outstayed,
+        @Nullable Long cpuNanos) {
     /** What follows for the app's next start. */
     public enum Kind {
         /** It exited with status 0, unasked. */
@@ -27,11 +29,11 @@ public record Ending(
     }
 
     public static Ending other(String why) {
-        return new Ending(Kind.OTHER, why, false, null);
+        return new Ending(Kind.OTHER, why, false, null, null);
     }
 
     public static Ending outstayedItsStop() {
-        return new Ending(Kind.OTHER, "killed, as it did not exit when asked", false, true);
+        return new Ending(Kind.OTHER, "killed, as it did not exit when asked", false, true, null);
     }
 
     public static Ending notStarted(@Nullable String why) {
@@ -39,18 +41,22 @@ public record Ending(
     }
 
     public static Ending interrupted(String why) {
-        return new Ending(Kind.INTERRUPTED, why, false, null);
+        return new Ending(Kind.INTERRUPTED, why, false, null, null);
     }
 
     public static Ending unavailable(String why) {
-        return new Ending(Kind.UNAVAILABLE, "could not be started: " + why, false, null);
+        return new Ending(Kind.UNAVAILABLE, "could not be started: " + why, false, null, null);
     }
 
     public static Ending exited(int status) {
-        return new Ending(status == 0 ? Kind.CLEAN : Kind.OTHER, "exited with status " + status, false, null);
+        return new Ending(status == 0 ? Kind.CLEAN : Kind.OTHER, "exited with status " + status, false, null, null);
     }
 
     public Ending withProcessesLeft() {
-        return new Ending(kind, why, true, outstayed);
+        return new Ending(kind, why, true, outstayed, cpuNanos);
+    }
+
+    public Ending withCpu(long usedNanos) {
+        return new Ending(kind, why, leftProcesses, outstayed, usedNanos);
     }
 }
