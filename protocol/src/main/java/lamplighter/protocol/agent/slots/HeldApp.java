@@ -392,7 +392,14 @@ final class HeldApp implements AppTenure {
         long age = ready == null
                 ? 0
                 : Math.min(ownership.context().now().since(ready).toSeconds(), DeathChain.LONGEST_GAP.toSeconds());
-        return route == null ? null : Routed.by(route, holding.binding(), (int) age, version);
+        return route == null
+                ? null
+                : Routed.by(
+                        route,
+                        holding.binding(),
+                        (int) age,
+                        version,
+                        holding.inquest().endedAt(app.id()));
     }
 
     void admitted(Route route) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -47,6 +48,12 @@ final class Inquest {
     /** Those of them that had become ready. The others may have been waiting for their images. */
     private final Set<AppId> seenToRun = new HashSet<>();
 
+    /** Apps that the chain does not speak against yet. The next death would make suspects of them. */
+    private final Set<AppId> travellers = new HashSet<>();
+
+    /** For the beat, from any thread. */
+    private final Map<AppId, Integer> endedAt = new ConcurrentHashMap<>();
+
     /** When each app that was tried here became ready. */
     private final Map<AppId, LocalTick> beganAt = new HashMap<>();
 
@@ -75,6 +82,20 @@ final class Inquest {
                 .findFirst()
                 .or(() -> isOpen() ? Optional.of(stored().chain()) : Optional.empty())
                 .ifPresent(chain -> readBeat(chain.deaths().getLast()));
+    }
+
+    /** @param run as the last owner stated it */
+    void inherits(AppId app, Routed run, boolean isOrphan) {
+        endedAt.put(app, isOrphan ? run.age() : run.endedAt());
+        if (isOrphan && stored().chain().showsNoPatternIn(run, ownership.roster())) {
+            travellers.add(app);
+            holding.proceed();
+        }
+    }
+
+    /** As {@link Routed#endedAt}. Any thread may ask. */
+    int endedAt(AppId app) {
+        return endedAt.getOrDefault(app, 0);
     }
 
     /** Why the app must not start, or null. */
@@ -110,7 +131,7 @@ final class Inquest {
     }
 
     boolean suspects(AppId app) {
-        return isOpen() && stored().concerns(app);
+        return isOpen() && stored().concerns(app) && !travellers.contains(app);
     }
 
     boolean isUntried(AppId app) {
@@ -168,7 +189,13 @@ final class Inquest {
         Duration unseen = ownership.roster().timings().beatPeriod();
         return Spans.max(
                 SHORTEST_TURN,
-                Spans.times(unseen.plusSeconds(ages.values().stream().reduce(0, Math::max)), MARGIN));
+                Spans.times(
+                        unseen.plusSeconds(ages.keySet().stream()
+                                .filter(app -> !travellers.contains(app))
+                                .mapToInt(this::ageAtLastDeath)
+                                .max()
+                                .orElse(0)),
+                        MARGIN));
     }
 
     /** For the beat, so that {@code status} names them. */
@@ -195,7 +222,7 @@ final class Inquest {
                 ? reviewed().cleared()
                 : reviewed()
                         .with(
-                                tried.isEmpty() || !isOpen()
+                                !hasStartedAny() || !isOpen()
                                         ? null
                                         : ownership.trials().in(holding));
         for (Map.Entry<AppId, LocalTick> run : retriedSince.entrySet()) {
@@ -206,10 +233,14 @@ final class Inquest {
         return next.settled(ages, ownership.follower().roster(), now());
     }
 
+    private boolean hasStartedAny() {
+        return !tried.isEmpty() || !travellers.isEmpty();
+    }
+
     /** Whether each suspect has run here for longer than it can have on the last dead owner. Ages are rounded down, and a beat old. */
     private boolean haveAllRunLonger() {
         Duration unseen = ownership.roster().timings().beatPeriod().plusSeconds(1);
-        return !tried.isEmpty()
+        return hasStartedAny()
                 && !awaitsBeat
                 && !beatIsLost
                 && Stream.concat(tried.stream(), ages.keySet().stream().filter(this::suspects))

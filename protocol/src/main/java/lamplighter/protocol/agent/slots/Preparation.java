@@ -311,6 +311,7 @@ final class Preparation {
         Routed routed = app.routed();
         AppRef ref = app.toPrepare().orElse(null);
         if (ref != null && routed != null && app.wasInUse()) {
+            holding.inquest().inherits(ref.id(), routed, reason == Want.FAILOVER);
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
                 ownership.apps().wake(tenure, reason, app.perMinute());
@@ -403,7 +404,9 @@ final class Preparation {
                 || routed.version() != next.version()
                 || routed.age() < Spans.seconds(Spans.max(roster.timings().lease(), Inquest.SHORTEST_TURN))
                 || roster.isOpenToAll(fetch.binding().slot())
-                || fetch.binding().suspicion().wouldConcern(fetch.app().id(), fetch.inheritance().from, roster, now);
+                || fetch.binding()
+                        .suspicion()
+                        .wouldConcern(fetch.app().id(), routed, fetch.inheritance().from, roster, now);
     }
 
     private void inSpareTurn(Consumer<Job> work) {

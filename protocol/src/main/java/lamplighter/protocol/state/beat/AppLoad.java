@@ -225,10 +225,7 @@ public record AppLoad(
     }
 
     public AppLoad olderBy(int seconds) {
-        Routed later = routed == null
-                ? null
-                : new Routed(
-                        routed.catalog(), routed.offset(), routed.age() + seconds, routed.proof(), routed.version());
+        Routed later = routed == null ? null : routed.olderBy(seconds);
         return new AppLoad(
                 app,
                 id,

@@ -15,23 +15,30 @@ import lamplighter.protocol.state.binding.Binding;
  * @param age how many seconds its run has been ready
  * @param proof the route's
  * @param version the newest of which that run is a run. The age says nothing of any other.
+ * @param endedAt its age when a box last died with it, or 0 if that is not known
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"catalog", "offset", "age", "proof", "version"})
+@JsonPropertyOrder({"catalog", "offset", "age", "proof", "version", "endedAt"})
 public record Routed(
         long catalog,
         long offset,
         int age,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int proof,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) long version) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long version,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int endedAt) {
     /** @param binding of the tenure that the route is for */
-    public static Routed by(Route route, Binding binding, int age, long version) {
+    public static Routed by(Route route, Binding binding, int age, long version, int endedAt) {
         return new Routed(
                 route.catalog(),
                 route.generation() > binding.generation() ? route.generation() - binding.claims() : 0,
                 age,
                 route.proof(),
-                version);
+                version,
+                endedAt);
+    }
+
+    Routed olderBy(int seconds) {
+        return new Routed(catalog, offset, age + seconds, proof, version, endedAt);
     }
 
     /** What an edge with that catalog would send to a later owner. The binding's ceiling has covered any raise since. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
@@ -31,6 +32,9 @@ public record DeathChain(@JsonValue List<Death> deaths) {
     private static final double UNLIKELY = 0.001;
 
     private static final int KEPT = 24;
+
+    /** What set an app off on one box, such as a request that is sent again, reaches it on the next within so many seconds. */
+    private static final int PROMPTLY = 10;
 
     /**
      * @param silent false if only its agent died
@@ -111,6 +115,20 @@ public record DeathChain(@JsonValue List<Death> deaths) {
         double boxes = roster.members().size() + others;
         double heirs = Math.min(boxes, Math.ceil(roster.slots() / boxes));
         return others == 0 || others * heirs * StrictMath.pow(others / boxes, length - 1.0) < UNLIKELY;
+    }
+
+    /**
+     * Any two deaths in a small fleet share some apps. They speak against one only if it had run about as long at both, or the second
+     * came promptly. An early run may be a lease older than its age says.
+     *
+     * @param run as the last dead owner stated it
+     */
+    public boolean showsNoPatternIn(Routed run, Roster roster) {
+        long alike = Math.max(roster.timings().lease().toSeconds(), run.age() / 10);
+        return deaths.size() == 2
+                && run.endedAt() > 0
+                && run.age() > PROMPTLY
+                && Math.abs(run.age() - run.endedAt()) > alike;
     }
 
     public List<String> boxes() {

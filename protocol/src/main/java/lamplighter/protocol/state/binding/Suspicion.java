@@ -18,6 +18,7 @@ import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *                                     retried --its box dies--> held back firmly, for a longer pause
  * </pre>
  *
+ * Two deaths make no suspect of an app that only {@linkplain DeathChain#showsNoPatternIn travelled along}.
  * An app is free again once the chain is old, other deaths explain it, or an owner that has outlived the suspects hands the slot on.
  * A restart or a deploy ends a hold.
  *
@@ -163,14 +165,19 @@ public record Suspicion(
         return chain.isRecent(now) && chain.isBeyondChance(roster);
     }
 
-    /** Whether the app is held back, or would be a suspect if that owner were sealed now for its silence. */
-    public boolean wouldConcern(AppId app, Owner owner, Roster roster, StoreTime now) {
+    /**
+     * Whether the app is held back, or would be a suspect if that owner were sealed now for its silence.
+     *
+     * @param run as that owner last stated it
+     */
+    public boolean wouldConcern(AppId app, Routed run, Owner owner, Roster roster, StoreTime now) {
         Departure gone = requireNonNullElse(
                 roster.departure(owner.incarnation()),
                 new Departure(owner.number(), owner.box(), owner.incarnation(), 0, now, Departure.SILENT, true, null));
+        DeathChain longer = chain.reviewed(roster).then(gone);
         return heldBack.containsKey(app)
                 || isOpen(roster, now)
-                || chain.reviewed(roster).then(gone).isBeyondChance(roster);
+                || (longer.isBeyondChance(roster) && !longer.showsNoPatternIn(run, roster));
     }
 
     public boolean concerns(AppId app) {

@@ -74,7 +74,7 @@ class HarmfulAppTest extends Incident {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 4", "20, 3", "90, 4"})
+    @CsvSource({"0, 4", "20, 3", "90, 3"})
     void itMayBeTooQuickForAnyBeatToNameItOrTakeItsTime(double seconds, int boxes) {
         openFleet(6, 12, 6);
         harmsAfter = seconds;
