@@ -16,6 +16,7 @@ import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.link.EdgeDirectory;
+import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.roster.Member;
@@ -173,6 +174,14 @@ class FormatTest {
                 .contains(new ToEdge.Held(4, 3, 1, 2, false, null));
         assertThat(Json.decode("[4,3,1,2,false,7,8]".getBytes(UTF_8), ToEdge.Held.class))
                 .contains(new ToEdge.Held(4, 3, 1, 2, false, 7L));
+    }
+
+    @Test
+    void aRecordThatStatesItsFormatItselfDoesSoOnce() {
+        var edge = new EdgeProfile("e", "p", "k", 4, true, "e:7000");
+
+        assertThat(new String(Json.encode(edge), UTF_8)).containsOnlyOnce("format");
+        assertThat(Json.decode(Json.encode(edge), EdgeProfile.class)).contains(edge);
     }
 
     record Grown(

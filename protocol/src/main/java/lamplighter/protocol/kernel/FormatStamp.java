@@ -21,9 +21,13 @@ final class FormatStamp extends BeanPropertyWriter {
 
     private final List<BeanPropertyWriter> marked;
 
-    private FormatStamp(List<BeanPropertyWriter> marked) {
+    /** The record's own field of that name. Jackson fails on a field that comes again after all the others. */
+    private final @Nullable BeanPropertyWriter own;
+
+    private FormatStamp(List<BeanPropertyWriter> marked, @Nullable BeanPropertyWriter own) {
         super(marked.getFirst(), PropertyName.construct(FIELD));
         this.marked = marked;
+        this.own = own;
     }
 
     static SimpleModule module() {
@@ -36,7 +40,12 @@ final class FormatStamp extends BeanPropertyWriter {
                         .toList();
                 var written = new ArrayList<>(fields);
                 if (!marked.isEmpty()) {
-                    written.add(new FormatStamp(marked));
+                    written.add(new FormatStamp(
+                            marked,
+                            fields.stream()
+                                    .filter(field -> field.getName().equals(FIELD))
+                                    .findAny()
+                                    .orElse(null)));
                 }
                 return written;
             }
@@ -45,6 +54,9 @@ final class FormatStamp extends BeanPropertyWriter {
 
     @Override
     public void serializeAsField(Object record, JsonGenerator out, SerializerProvider provider) throws Exception {
+        if (own != null && own.get(record) instanceof Integer stated && stated >= 4) {
+            return;
+        }
         for (BeanPropertyWriter field : marked) {
             if (isValue(field.get(record))) {
                 out.writeNumberField(FIELD, 4);
