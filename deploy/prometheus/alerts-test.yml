@@ -290,3 +290,27 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: A volume on this box has used 90% of its quota. `lamplighter status` names the app; raise its `volume-size`.
+
+  - interval: 1m
+    input_series:
+      - {series: 'lamplighter_app_responses_total{app="shop", app_id="1", status="2xx"}', values: 0+90x30}
+      - {series: 'lamplighter_app_responses_total{app="shop", app_id="1", status="5xx"}', values: 0x10 10+10x20}
+      - {series: 'lamplighter_app_responses_total{app="blog", app_id="2", status="2xx"}', values: 0+1x30}
+      - {series: 'lamplighter_app_responses_total{app="blog", app_id="2", status="5xx"}', values: 0x4 50x26}
+      - {series: lamplighter_usage_unwritten, values: 0x5 3 0x4 3x20}
+    alert_rule_test:
+      - {alertname: LamplighterAppReturnsErrors, eval_time: 9m}
+      - {alertname: LamplighterAppReturnsErrors, eval_time: 11m}
+      - alertname: LamplighterAppReturnsErrors
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket, app: shop, app_id: "1"}
+            exp_annotations:
+              summary: App shop answers over 5% of its requests with 5xx.
+      - {alertname: LamplighterUsageUnwritten, eval_time: 7m}
+      - alertname: LamplighterUsageUnwritten
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: This box cannot write its apps' usage, which a restart would lose. Its log says why.

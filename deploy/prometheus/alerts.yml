@@ -121,6 +121,22 @@ groups:
         annotations:
           summary: App {{ $labels.app }} hangs, does not start or finds no room. See `lamplighter apps show {{ $labels.app }}`.
 
+      - alert: LamplighterAppReturnsErrors
+        expr: >-
+          sum by (app, app_id) (rate(lamplighter_app_responses_total{status="5xx"}[5m]))
+          / sum by (app, app_id) (rate(lamplighter_app_responses_total[5m])) > 0.05
+        for: 6m # Longer than the window, so that one burst raises no alert.
+        labels: {severity: ticket}
+        annotations:
+          summary: App {{ or $labels.app "beyond --metrics-apps" }} answers over 5% of its requests with 5xx.
+
+      - alert: LamplighterUsageUnwritten
+        expr: lamplighter_usage_unwritten > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: This box cannot write its apps' usage, which a restart would lose. Its log says why.
+
       - alert: LamplighterAppHangs
         expr: sum by (instance) (increase(lamplighter_app_hangs_total[30m])) > 2
         labels: {severity: ticket}

@@ -60,6 +60,7 @@ public final class Agent implements AutoCloseable {
     final Node node;
     final Identity identity;
     final HostedApps apps;
+    final AppMetrics metrics;
     final Box box;
     final CallServices calls;
 
@@ -104,7 +105,7 @@ public final class Agent implements AutoCloseable {
             throws IOException {
         this.settings = settings;
         node = new Node(Role.BOX, settings.name(), settings.bucket(), settings.wallClock());
-        var metrics = new AppMetrics(node.metrics());
+        metrics = new AppMetrics(node.metrics());
 
         // The box must know its port and its apps, and they their box. None of them acts before the box has started.
         var made = new CompletableFuture<Box>();

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import lamplighter.apps.AppGuard;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.cloud.CloudOptions;
+import lamplighter.box.usage.UsageMeter;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.Durations;
@@ -41,6 +42,8 @@ import picocli.CommandLine.Spec;
 final class BoxOptions {
     /** Every roster carries them. */
     private static final int MOST_LABELS = 32;
+
+    private static final int MOST_METRICS_APPS = 1000;
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
@@ -129,6 +132,12 @@ final class BoxOptions {
             description = "The most requests and streams at once (default: one for each MiB of heap).")
     private int maxRequests = AgentSettings.DEFAULT_MAX_REQUESTS;
 
+    @Option(
+            names = "--metrics-apps",
+            paramLabel = "N",
+            description = "How many apps have series of their own in /metrics, up to 21 each (default: 50).")
+    private int metricsApps = 50;
+
     @Mixin
     CloudOptions cloud;
 
@@ -156,6 +165,9 @@ final class BoxOptions {
             healthCommand();
             cloud.check();
             apps.environment(name, pool);
+            if (metricsApps < 0 || metricsApps > MOST_METRICS_APPS) {
+                throw new IllegalArgumentException("--metrics-apps must be from 0 to " + MOST_METRICS_APPS);
+            }
             if (healthInterval.isZero()) {
                 throw new IllegalArgumentException("--health-interval must be more than zero");
             }
@@ -189,6 +201,10 @@ final class BoxOptions {
                                 ? NetUtil.LOCALHOST
                                 : NetUtil.createInetAddressFromIpAddressString(host))
                         .allMatch(address -> address != null && address.isLoopbackAddress());
+    }
+
+    UsageMeter.Settings usage() {
+        return new UsageMeter.Settings(name, data.resolve("usage"), metricsApps, skew.clock());
     }
 
     Path uploads() {

@@ -20,6 +20,7 @@ import lamplighter.apps.Carrier;
 import lamplighter.apps.RequestNote;
 import lamplighter.apps.SavedApp;
 import lamplighter.box.apps.GuardedLauncher;
+import lamplighter.box.usage.UsageMeter;
 import lamplighter.node.BootClock;
 import lamplighter.node.MessagePipe;
 import lamplighter.node.upgrade.Pause;
@@ -62,12 +63,14 @@ final class BoxUpgrade implements Upgradable {
             @Nullable List<SavedApp.Owed> owed,
             @Nullable List<SavedApp.Asleep> asleep,
             List<SavedApp.Size> sizes,
+            @Nullable List<UsageMeter.Mark> usage,
             GuardLink.Saved guard,
             GuardedLauncher.@Nullable Saved launcher) {}
 
     private record Standstill(Pause protocol, Pause traffic, CarriedRequests carried) {}
 
     private final Agent agent;
+    private final UsageMeter usage;
     private final Box box;
     private final Executor protocol;
     private final Executor traffic;
@@ -76,8 +79,9 @@ final class BoxUpgrade implements Upgradable {
     private final Deque<Runnable> toResume = new ArrayDeque<>();
     private @Nullable Standstill standstill;
 
-    BoxUpgrade(Agent agent, Executor traffic, GuardLink guard, @Nullable GuardedLauncher launcher) {
+    BoxUpgrade(Agent agent, UsageMeter usage, Executor traffic, GuardLink guard, @Nullable GuardedLauncher launcher) {
         this.agent = agent;
+        this.usage = usage;
         this.traffic = traffic;
         this.guard = guard;
         this.launcher = launcher;
@@ -108,6 +112,7 @@ final class BoxUpgrade implements Upgradable {
         Optional.ofNullable(state.box().complaint()).ifPresent(agent::inheritComplaint);
         var carriers = new HashMap<Long, Carrier>();
         predecessor.retired().forEach(earlier -> carriers.put(earlier.pid(), retired.add(earlier)));
+        usage.restore(requireNonNullElse(state.usage(), List.of()));
         agent.apps.restore(state.sizes());
         for (SavedApp app : state.apps()) {
             agent.apps.restore(
@@ -197,6 +202,7 @@ final class BoxUpgrade implements Upgradable {
                 null,
                 agent.apps.saveAsleep(),
                 agent.apps.sizes(),
+                usage.save(),
                 guard.save(descriptors::add),
                 launcher == null ? null : launcher.save(descriptors::add));
         return new Paused(
@@ -230,6 +236,7 @@ final class BoxUpgrade implements Upgradable {
                 launcher.retire();
             }
             agent.retire();
+            usage.retire();
             still.carried().reportTo(news -> successor.tell(new Note.OfRequest(news)));
             agent.apps.passOn();
         });
@@ -257,5 +264,6 @@ final class BoxUpgrade implements Upgradable {
     @Override
     public void drainConnections() {
         agent.drainConnections().join();
+        usage.flush(); // The first process stays for as long as the box does.
     }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import lamplighter.e2e.Installed;
+import lamplighter.e2e.UsageFiles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class VolumesIT {
     private final Map<String, Daemon> boxes = new HashMap<>();
+    private Path dir;
     private Path layout;
     private Cluster cluster;
     private Daemon edge;
@@ -39,6 +41,7 @@ class VolumesIT {
 
     @BeforeAll
     void startFleet(@TempDir Path dir) {
+        this.dir = dir;
         layout = TestImages.layout();
         cluster = Cluster.start(dir);
         cluster.ok("cluster", "set", "rebalance=off");
@@ -74,6 +77,17 @@ class VolumesIT {
         cluster.ok("apps", "set", app, "idle-timeout=200ms");
         owner.awaitLog("app " + app + " is asleep");
         cluster.ok("apps", "set", app, "idle-timeout=");
+    }
+
+    @Test
+    void itsSavesAndSizeAreInItsUsage() {
+        await().atMost(Cluster.PATIENCE)
+                .untilAsserted(() -> assertThat(
+                                UsageFiles.linesIn(dir.resolve(owner.name()).resolve("usage")))
+                        .filteredOn(record -> record.path("app").asText().equals(app))
+                        .anyMatch(record -> Stream.of(
+                                        "volume_saves", "volume_bytes", "cpu_seconds", "memory_byte_seconds")
+                                .allMatch(field -> record.path(field).asDouble() > 0)));
     }
 
     @Test

@@ -2,6 +2,8 @@ package lamplighter.e2e.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AlertsIT {
     private static final Path RULES = Tools.CHECKOUT.resolve("deploy/prometheus/alerts.yml");
+    private static final Path DASHBOARD = Tools.CHECKOUT.resolve("deploy/grafana/lamplighter.json");
     private static final Pattern SELECTOR = Pattern.compile("(lamplighter_[a-z_]+)(?:\\{([a-z]+)=~?\"([^\"]+)\"})?");
 
     @Test
@@ -27,9 +30,28 @@ class AlertsIT {
                 .contains("SUCCESS");
     }
 
+    @Test
+    void promtoolAcceptsEveryQueryOfTheDashboard(@TempDir Path dir) throws Exception {
+        var rules = dashboardsQueries().stream()
+                .map(query -> Map.of("record", "panel", "expr", query))
+                .toList();
+        Path file = dir.resolve("rules.json");
+        new ObjectMapper().writeValue(file.toFile(), Map.of("groups", List.of(Map.of("name", "all", "rules", rules))));
+        Tools.run(Map.of(), Tools.find("promtool"), "check", "rules", "--lint=none", file.toString())
+                .orFail();
+    }
+
+    private static List<String> dashboardsQueries() throws IOException {
+        List<String> queries = new ObjectMapper().readTree(DASHBOARD.toFile()).findValuesAsText("expr");
+        assertThat(queries).isNotEmpty();
+        return queries.stream()
+                .map(query -> query.replace("$__rate_interval", "1m").replace("{app=~\"$app\"}", ""))
+                .toList();
+    }
+
     /** A series that appears only with its first failure has no increase, so that failure would raise no alert. */
     @Test
-    void aHealthyFleetExportsEverySeriesThatARuleReads(@TempDir Path dir) throws Exception {
+    void aHealthyFleetExportsEverySeriesThatARuleOrTheDashboardReads(@TempDir Path dir) throws Exception {
         try (var cluster = Cluster.start(dir)) {
             Daemon box = cluster.box("a");
             Daemon edge = cluster.edge("e");
@@ -40,8 +62,9 @@ class AlertsIT {
                     .lines()
                     .toList();
 
-            List<MatchResult> selectors =
-                    SELECTOR.matcher(Files.readString(RULES)).results().toList();
+            List<MatchResult> selectors = SELECTOR.matcher(Files.readString(RULES) + dashboardsQueries())
+                    .results()
+                    .toList();
             assertThat(selectors).isNotEmpty();
             for (MatchResult selector : selectors) {
                 String name = selector.group(1);
