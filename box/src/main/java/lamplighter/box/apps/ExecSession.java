@@ -1,6 +1,5 @@
 package lamplighter.box.apps;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static java.lang.System.Logger.Level.INFO;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -20,12 +19,12 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -55,27 +54,29 @@ final class ExecSession {
     /** A caller whose input is not being read can be found gone only by writing to it. */
     private static final Duration PING_GAP = Duration.ofSeconds(1);
 
+    private static final Duration FOR_THE_COMMAND = Duration.ofSeconds(30);
+
     private static final Executor KILLER = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("exec-kill").factory());
 
     private final AdmittedRequest request;
     private final ExecPlace place;
-    private final List<String> command;
     private final RunFate fate;
     private final EventLoop loop;
     private final String key = UUID.randomUUID().toString();
     private final ExecProcess process = new ExecProcess();
     private Runnable whenOver = () -> {};
     private @Nullable Channel caller;
+    private String program = "";
+    private boolean awaitsCommand = true;
     private boolean isRunning;
-    private boolean takesInput = true;
+    private boolean takesInput;
     private boolean hasLeft;
     private int piecesUntaken;
 
-    ExecSession(AdmittedRequest request, ExecPlace place, List<String> command, RunFate fate) {
+    ExecSession(AdmittedRequest request, ExecPlace place, RunFate fate) {
         this.request = request;
         this.place = place;
-        this.command = command;
         this.fate = fate;
         loop = request.exchange().eventLoop();
     }
@@ -88,7 +89,11 @@ final class ExecSession {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 connection -> connection
                         .pipeline()
-                        .addLast(new HttpServerCodec(), new HttpObjectAggregator(0), new Messages()));
+                        .addLast(
+                                new HttpServerCodec(),
+                                new HttpObjectAggregator(0),
+                                new WebSocketFrameAggregator(ExecMessages.LARGEST_MESSAGE),
+                                new Messages()));
         request.alsoAtEnd(() -> {
             Sockets.closeNow(port.channel());
             leave();
@@ -128,24 +133,35 @@ final class ExecSession {
             return;
         }
         caller = connection;
-        if (!request.isAllowed()) {
-            request.fail(BAD_GATEWAY, "the box's lease lapsed");
-            return;
-        }
-        var _ = new WebSocketServerHandshaker13("", null, false, ExecMessages.LARGEST_FRAME)
-                .handshake(connection, head.setMethod(HttpMethod.GET))
-                .addListener(answered -> {
-                    if (answered.isSuccess() && !hasLeft) {
-                        start(connection);
-                    }
-                });
+        var _ = new WebSocketServerHandshaker13("", null, false, ExecMessages.LARGEST_MESSAGE)
+                .handshake(connection, head.setMethod(HttpMethod.GET));
+        var _ = loop.schedule(() -> start(connection, ""), FOR_THE_COMMAND.toMillis(), MILLISECONDS);
     }
 
-    private void start(Channel connection) {
+    private void start(Channel connection, String firstMessage) {
+        if (!awaitsCommand || hasLeft) {
+            return;
+        }
+        awaitsCommand = false;
+        List<String> command = ExecMessages.Start.parse(firstMessage)
+                .map(ExecMessages.Start::command)
+                .orElse(null);
+        if (command == null) {
+            finish(
+                    connection,
+                    ExecMessages.End.failed("the first message must be {\"command\": [PROGRAM, ARGUMENT...]}"));
+            return;
+        }
+        program = command.getFirst();
+        if (!request.isAllowed()) {
+            finish(connection, ExecMessages.End.failed("it was not started, since the box's lease had lapsed"));
+            return;
+        }
         log("starts");
         try {
-            Thread.ofPlatform().daemon().name("exec").start(() -> follow(connection));
+            Thread.ofPlatform().daemon().name("exec").start(() -> follow(connection, command));
             isRunning = true;
+            takesInput = true;
             ping(connection);
         } catch (OutOfMemoryError noThread) {
             finish(connection, ExecMessages.End.failed("the box has no room for another thread"));
@@ -161,7 +177,7 @@ final class ExecSession {
         }
     }
 
-    private void follow(Channel connection) {
+    private void follow(Channel connection, List<String> command) {
         ExecMessages.End end;
         try {
             end = ExecMessages.End.exited(process.run(place, command, piece -> send(connection, piece)));
@@ -211,7 +227,7 @@ final class ExecSession {
                 INFO,
                 "exec of %s in app %s (%s) %s"
                         .formatted(
-                                Names.quote(command.isEmpty() ? "" : command.getFirst()),
+                                Names.quote(program),
                                 request.route().app().name(),
                                 request.route().app().id().text(),
                                 news));
@@ -219,7 +235,9 @@ final class ExecSession {
 
     private void received(Channel connection, WebSocketFrame frame) {
         switch (frame) {
-            case BinaryWebSocketFrame _, ContinuationWebSocketFrame _ -> {
+            case TextWebSocketFrame first when awaitsCommand -> start(connection, first.text());
+            case BinaryWebSocketFrame _ when awaitsCommand -> start(connection, "");
+            case BinaryWebSocketFrame _ -> {
                 if (takesInput) {
                     piecesUntaken++;
                     connection.config().setAutoRead(false);
@@ -240,7 +258,7 @@ final class ExecSession {
                 }
             }
             case PingWebSocketFrame _ -> {
-                if (isRunning && connection.isWritable()) {
+                if ((isRunning || awaitsCommand) && connection.isWritable()) {
                     var _ = connection.writeAndFlush(
                             new PongWebSocketFrame(frame.content().retain()));
                 }

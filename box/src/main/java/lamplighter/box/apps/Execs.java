@@ -1,8 +1,6 @@
 package lamplighter.box.apps;
 
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import lamplighter.transport.http.ExecMessages;
@@ -19,16 +17,12 @@ final class Execs {
 
     /** @param place null if the run cannot be entered */
     void serve(AdmittedRequest request, @Nullable ExecPlace place, RunFate fate) {
-        List<String> command = new QueryStringDecoder(
-                        request.exchange().request().uri())
-                .parameters()
-                .getOrDefault(ExecMessages.COMMAND, List.of());
         if (place == null) {
             request.refuseForApp(ExecMessages.OLD_BOX, "The box's guard is of an older release.");
         } else if (sessions.size() >= MOST_IN_A_RUN || !PLACES_IN_THE_BOX.tryAcquire()) {
             request.refuseForApp(ExecMessages.TOO_MANY, "Too many commands are running.");
         } else {
-            var session = new ExecSession(request, place, command, fate);
+            var session = new ExecSession(request, place, fate);
             sessions.add(session);
             session.open(() -> {
                 sessions.remove(session);

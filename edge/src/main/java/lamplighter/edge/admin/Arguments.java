@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -103,12 +102,6 @@ final class Arguments {
     String query(String name) {
         unread.remove(name);
         return exchange.query(name);
-    }
-
-    /** A parameter that may be repeated. */
-    List<String> all(String name) {
-        unread.remove(name);
-        return exchange.queryValues(name);
     }
 
     /** A parameter that names a box. */

@@ -3,15 +3,11 @@ package lamplighter.edge.admin;
 import static java.lang.System.Logger.Level.INFO;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.QueryStringEncoder;
-import java.util.List;
 import java.util.function.BiConsumer;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Scope;
-import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.state.app.AppId;
-import lamplighter.transport.http.ExecMessages;
 import org.jspecify.annotations.Nullable;
 
 /** {@code apps exec}, as a WebSocket. Once the call is found in order, its connection goes to the relay that carries visitors' requests. */
@@ -19,7 +15,7 @@ public final class ExecCall {
     private static final System.Logger LOG = System.getLogger(ExecCall.class.getName());
 
     /** @param head what the box is to be sent. It has nothing of the caller's token. */
-    public record Call(String app, @Nullable AppId id, String program, String head) {}
+    public record Call(String app, @Nullable AppId id, String head) {}
 
     private ExecCall() {}
 
@@ -33,9 +29,8 @@ public final class ExecCall {
                     .ifPresent(call -> exchange.handOver(connection -> {
                         LOG.log(
                                 INFO,
-                                "exec of %s in app %s is asked for from %s"
-                                        .formatted(
-                                                Names.quote(call.program()), call.app(), connection.remoteAddress()));
+                                "exec in app %s is asked for from %s"
+                                        .formatted(call.app(), connection.remoteAddress()));
                         relay.accept(connection, call);
                     }));
         });
@@ -43,25 +38,20 @@ public final class ExecCall {
 
     private static Call parse(Arguments given, Exchange exchange) {
         given.forChange(false);
-        List<String> words = given.all(ExecMessages.COMMAND);
         String id = given.query("app_id");
         String key = String.join(",", exchange.requestHeader("sec-websocket-key"));
-        if (words.isEmpty() || words.getFirst().isEmpty() || words.stream().anyMatch(word -> word.contains("\0"))) {
-            throw new IllegalArgumentException("give the command as ?command=WORD&command=WORD, with no NUL");
-        } else if (!key.matches("[A-Za-z0-9+/]{22}==")) {
+        if (!key.matches("[A-Za-z0-9+/]{22}==")) {
             throw new IllegalArgumentException("the WebSocket's key is missing or malformed");
         }
-        var target = new QueryStringEncoder("/");
-        words.forEach(word -> target.addParam(ExecMessages.COMMAND, word));
         String head = String.join(
                 "\r\n",
-                "POST " + target + " HTTP/1.1",
+                "POST /exec HTTP/1.1",
                 "Host: exec",
                 "Connection: upgrade, close",
                 "Upgrade: websocket",
                 "Sec-WebSocket-Version: 13",
                 "Sec-WebSocket-Key: " + key,
                 "\r\n");
-        return new Call(given.app(), id == null ? null : new AppId(id), words.getFirst(), head);
+        return new Call(given.app(), id == null ? null : new AppId(id), head);
     }
 }

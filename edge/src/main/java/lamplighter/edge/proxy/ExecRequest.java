@@ -30,13 +30,7 @@ final class ExecRequest extends ProxiedRequest {
             Routing routing,
             HeldRequests held,
             ProxyMetrics metrics) {
-        super(
-                exchange,
-                Routing.keyOfApp(app),
-                routing,
-                held,
-                metrics,
-                null); // Its query may hold secrets, so the access log gets none of it.
+        super(exchange, Routing.keyOfApp(app), routing, held, metrics, null); // The access log is for visitors.
         this.exchange = exchange;
         this.app = app;
         this.id = id;

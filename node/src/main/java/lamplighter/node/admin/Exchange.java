@@ -84,11 +84,6 @@ public final class Exchange {
         return values == null ? null : values.getFirst();
     }
 
-    /** Each value of that parameter, in order. */
-    public List<String> queryValues(String name) {
-        return query.getOrDefault(name, List.of());
-    }
-
     public Set<String> queryNames() {
         return query.keySet();
     }
