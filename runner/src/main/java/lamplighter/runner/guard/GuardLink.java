@@ -53,8 +53,11 @@ public final class GuardLink implements AppGuard {
     /** Counted in pings, not in time, so that a pause of the whole machine is not held against the guard. */
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
-    /** A guard that has let no run execute yet may be loading its code, and is given so many times as long. */
-    private static final int NEW_GUARDS_SLACK = 20;
+    /**
+     * A guard is given so many times as long while it is held up by the machine, or has let no run execute and may be loading its code.
+     * Its timer still kills the apps as the lease ends, and giving it up sooner would only add their starts to the load (rule 27).
+     */
+    private static final int SLACK = 20;
 
     /** A killed process that is stuck in the kernel may never be gone. The lease then ends the box, with no seal of its own. */
     private static final Duration TO_CLEAN_UP = Duration.ofSeconds(20);
@@ -553,8 +556,14 @@ public final class GuardLink implements AppGuard {
         } else if (pinging) {
             heard = false;
             guard().send(new ToGuard.Ping());
-            Duration counted = guard().isUp() && guard().hasThawed() ? PING_GAP : PING_GAP.dividedBy(NEW_GUARDS_SLACK);
-            scheduler.after(PING_GAP, () -> ping(heard ? Duration.ZERO : silence.plus(counted)));
+            boolean isWarm = guard().isUp() && guard().hasThawed();
+            scheduler.after(
+                    PING_GAP,
+                    () -> ping(
+                            heard
+                                    ? Duration.ZERO
+                                    : silence.plus(
+                                            isWarm && !guard().isBusy() ? PING_GAP : PING_GAP.dividedBy(SLACK))));
         }
     }
 

@@ -103,6 +103,10 @@ final class GuardProcess {
         return format > UNSTATED_FORMAT;
     }
 
+    boolean isBusy() {
+        return ProcessStat.isBusy(process.pid());
+    }
+
     int format() {
         return format;
     }

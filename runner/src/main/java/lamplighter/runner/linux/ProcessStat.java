@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  *
  * @param startTicks when it was forked, in clock ticks since the boot
  * @param exiting whether its main thread has begun to exit, and {@code ended} whether it is through
+ * @param busy whether that thread runs, waits for a core, or waits in the kernel for a lock or a disk
  * @param cpuTicks its own, and those of the children that it has waited for
  * @param waitStatus once it is exiting, what its parent will be told
  */
@@ -33,6 +34,7 @@ public record ProcessStat(
         long startTicks,
         boolean exiting,
         boolean ended,
+        boolean busy,
         boolean ignoresInt,
         long cpuTicks,
         int waitStatus) {
@@ -62,6 +64,7 @@ public record ProcessStat(
                 Long.parseLong(fields[19]),
                 (Long.parseLong(fields[6]) & PF_EXITING) != 0,
                 fields[0].equals("Z"),
+                fields[0].equals("R") || fields[0].equals("D"),
                 Signal.INT.isIn(fields[30]),
                 IntStream.rangeClosed(11, 14)
                         .mapToLong(field -> Long.parseLong(fields[field]))
@@ -91,6 +94,13 @@ public record ProcessStat(
 
     private static boolean isWorking(int thread) {
         return of(thread).filter(stat -> !stat.exiting()).isPresent();
+    }
+
+    /** Whether any of its threads is {@link #busy}. If not, it is idle, stopped or deadlocked. */
+    public static boolean isBusy(long pid) {
+        return threads(pid)
+                .flatMap(thread -> of(Integer.parseInt(thread.getName())).stream())
+                .anyMatch(ProcessStat::busy);
     }
 
     /** Zero if it is gone. */

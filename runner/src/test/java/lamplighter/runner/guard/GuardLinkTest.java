@@ -165,6 +165,27 @@ class GuardLinkTest {
     }
 
     @Test
+    void norWhileItWantsACore(@TempDir Path dir) throws Exception {
+        String script = """
+                echo '{"@c":".ToAgent$Alive"}'
+                echo '{"@c":".ToAgent$Thawed","killAtNanos":4000000000000000000}'
+                until [ -e "$0/through" ]; do :; done
+                exec sleep 60
+                """;
+        try (var thread = new ProtocolThread("traffic")) {
+            GuardLink link = start(script, dir, thread);
+            thread.execute(() -> link.prepare(RUN, false, _ -> {}, _ -> {}));
+
+            Thread.sleep(5000);
+            boolean wasLost = link.lost().isDone();
+            Files.createFile(dir.resolve("through"));
+
+            assertThat(wasLost).isFalse();
+            eventually("the guard is given up", link.cleanedUp()::isDone);
+        }
+    }
+
+    @Test
     void inheritedGuardHearsOfAMoveThatOnlyTheNewAgentHasSeenEnd(@TempDir Path dir) throws Exception {
         Path orders = Files.createFile(dir.resolve("orders"));
         List<String> command = List.of("/bin/sh", "-c", "exec cat 3>&1 >>\"$0\"", orders.toString());
