@@ -51,6 +51,12 @@ async function defineAndDeploy(): Promise<void> {
   await refused(400, panel.setApp({ app, requestBody: definition }));
   assert.deepEqual(Object.keys((await panel.setApp({ app, requestBody: { "env.A": null } })).definition), ["secret.B"]);
   await panel.restartApp({ app });
+  await refused(403, reader.suspendApp({ app }));
+  assert.equal((await panel.suspendApp({ app, idempotencyKey: "unpaid" })).suspended, true);
+  await refused(409, panel.deployApp({ app, requestBody: {} }));
+  assert.equal((await reader.getApp({ app })).suspended, true);
+  assert.equal((await panel.resumeApp({ app })).suspended, false);
+  assert.equal((await panel.suspendApp({ app, idempotencyKey: "unpaid" })).suspended, false);
   assert.deepEqual((await panel.confirmLost({ app })).confirmedApps, []);
 }
 

@@ -27,6 +27,7 @@ final class App {
     private static final Duration BARRED_FOR = Duration.ofSeconds(1);
 
     static final String APP_FAILED = "app-failed";
+    static final String IS_SUSPENDED = "it is suspended";
 
     /** Why it cannot start, through no fault of this box's. */
     private record Bar(String reason, String why, LocalTick foundAt) {}
@@ -108,6 +109,10 @@ final class App {
 
     /** Gives the request to its run, waking first if need be. */
     void serve(AppRequest request) {
+        if (tenure.isSuspended()) {
+            request.refuseForApp("suspended", "The app is suspended.");
+            return;
+        }
         visitors.noteUnanswered();
         if (volume.mustNotChange() && !request.isRead()) {
             request.turnAway(Refusal.BUCKET_AWAY);
@@ -213,7 +218,7 @@ final class App {
     }
 
     private void wantIfAlwaysOn() {
-        if (habits.alwaysOn()) {
+        if (isAlwaysOn()) {
             wants.add(Want.ALWAYS_ON);
         }
     }
@@ -248,6 +253,11 @@ final class App {
 
     /** An app whose state cannot be had is never started empty, and no box is blamed for it. */
     private void stateWasRead(AppTenure.State read) {
+        if (tenure.isSuspended()) {
+            callOffStart();
+            standDownIfSuspended();
+            return;
+        }
         switch (read) {
             case AppTenure.State.Known known -> {
                 versions.wasRead(known.nextRun());
@@ -351,7 +361,7 @@ final class App {
     }
 
     boolean mayRun() {
-        return tenure.isOpen() && bar == null && box.leaseRuns();
+        return tenure.isOpen() && !tenure.isSuspended() && bar == null && box.leaseRuns();
     }
 
     AwaitedImage awaitImage(Runnable imageChanged) {
@@ -483,6 +493,19 @@ final class App {
             ((Phase.Stopping) phase).whenGone().add(afresh);
         } else {
             afresh.run();
+        }
+    }
+
+    /** Once it has no run. It drops its reasons to start and what was held against it, so that it is resumed afresh. */
+    void standDownIfSuspended() {
+        if (tenure.isSuspended()) {
+            outcomes.failTrial(DeployFailure.ofBox(IS_SUSPENDED));
+            outcomes.forgetFailures();
+            health.forgetLackOfRoom();
+            wants.clear();
+            bar = null;
+            serveWaiting();
+            reviseUnanswered();
         }
     }
 
@@ -653,7 +676,8 @@ final class App {
     }
 
     boolean isWanted() {
-        return visitors.count() > 0 || ((!wants.isEmpty() || visitors.areAtEdges()) && isStaying());
+        return !tenure.isSuspended()
+                && (visitors.count() > 0 || ((!wants.isEmpty() || visitors.areAtEdges()) && isStaying()));
     }
 
     /** Whether it may still be started with no visitor. */
@@ -666,7 +690,7 @@ final class App {
     }
 
     boolean isAlwaysOn() {
-        return habits.alwaysOn();
+        return habits.alwaysOn() && !tenure.isSuspended();
     }
 
     /** After a commit that is not settled, as in an outage, its next run could not start. And a run that stops may write. */
@@ -707,7 +731,9 @@ final class App {
     /** Why its requests fail, or null. */
     @Nullable
     String trouble() {
-        if (bar != null) {
+        if (tenure.isSuspended()) {
+            return null;
+        } else if (bar != null) {
             return bar.why();
         }
         if (host.hangTimeout().isPositive()

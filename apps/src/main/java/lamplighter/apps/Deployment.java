@@ -35,7 +35,7 @@ final class Deployment {
     }
 
     void begin() {
-        String objection = box.objectionTo(next);
+        String objection = tenure.isSuspended() ? App.IS_SUSPENDED : box.objectionTo(next);
         Preparer preparer = box.host.preparer();
         if (objection != null || usage.app.runs(next)) {
             end(Optional.ofNullable(objection).map(DeployFailure::ofBox));
@@ -61,7 +61,7 @@ final class Deployment {
         } else {
             slot.atQuietMoment(tenure, () -> {
                 usage.app.tryOut(next, this::end);
-                usage.app.stopThen(() -> {});
+                usage.app.stopThen(usage.app::standDownIfSuspended);
             });
         }
     }

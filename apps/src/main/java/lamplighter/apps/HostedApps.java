@@ -440,6 +440,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void suspend(AppTenure app, Runnable done) {
+        whileOpen(app.tenure(), slotApps -> slotApps.suspend(app, done));
+    }
+
+    @Override
     public void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
         whileOpen(app.tenure(), slotApps -> slotApps.editVolume(app, volume, edit, done));
     }

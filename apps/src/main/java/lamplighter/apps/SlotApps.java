@@ -387,6 +387,20 @@ final class SlotApps {
         }
     }
 
+    void suspend(AppTenure app, Runnable done) {
+        AppUsage usage = apps.get(app);
+        if (usage == null) {
+            done.run();
+            return;
+        }
+        usage.app.serveWaiting();
+        reconsiderHeld();
+        endRun(app, () -> {
+            usage.app.standDownIfSuspended();
+            done.run();
+        });
+    }
+
     void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
         AppUsage usage = apps.get(app);
         if (usage == null) {
@@ -487,7 +501,9 @@ final class SlotApps {
     }
 
     boolean isHeld(AppRequest request) {
-        return !waits.isEmpty() && waits.stream().anyMatch(wait -> wait.holds(request));
+        return !waits.isEmpty()
+                && !request.tenure().isSuspended()
+                && waits.stream().anyMatch(wait -> wait.holds(request));
     }
 
     private QuietMoment newWait(Predicate<AppRequest> concerns, boolean urgent, Duration drain) {

@@ -24,6 +24,11 @@ final class Wants {
         reasons.remove(reason);
     }
 
+    void clear() {
+        reasons.clear();
+        madeWay = false;
+    }
+
     boolean has(Want reason) {
         return reasons.contains(reason);
     }

@@ -121,7 +121,10 @@ public final class StatusCommand extends ReportingCommand {
         status.refusedApps().entrySet().stream()
                 .limit(FAILING_SHOWN)
                 .forEach(app -> summary.row("Refused", "app %s: %s".formatted(app.getKey(), app.getValue())));
-        noteRest(summary, "Refused", status.refusedApps().size() - (long) FAILING_SHOWN);
+        noteRest(
+                summary,
+                "Refused",
+                Math.max(0, status.refusedApps().size() - FAILING_SHOWN) + status.unnamedRefusedApps());
         status.failingApps().stream()
                 .limit(FAILING_SHOWN)
                 .forEach(app -> summary.row(
@@ -191,7 +194,7 @@ public final class StatusCommand extends ReportingCommand {
     }
 
     private static String darkness(Status status) {
-        int failing = status.failingApps().size() + status.refusedApps().size();
+        long failing = status.failingApps().size() + status.refusedApps().size() + status.unnamedRefusedApps();
         if (status.darkHostnames() == 0 && failing > 0) {
             return "all owned, but " + Words.count(failing, "app") + " failing";
         }

@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
             ShowAppCommand.class,
             TopAppsCommand.class,
             RestartAppCommand.class,
+            SuspendAppCommand.class,
+            ResumeAppCommand.class,
             MoveAppCommand.class,
             DeleteAppCommand.class,
             ConfirmLostCommand.class

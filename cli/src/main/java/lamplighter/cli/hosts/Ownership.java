@@ -21,6 +21,11 @@ record Ownership(AppReport report) {
             table.row("Box", "%s in pool %s, at %s".formatted(profile.box(), profile.pool(), profile.address()))
                     .row("Incarnation", server.incarnation());
         }
+        if (report.versions().isSuspended()) {
+            table.row(
+                    "Suspended",
+                    "until 'lamplighter apps resume %s'".formatted(report.app().name()));
+        }
         String why = report.whyDark();
         if (why != null) {
             table.row("Dark", why);

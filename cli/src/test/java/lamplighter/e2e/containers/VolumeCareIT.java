@@ -195,6 +195,38 @@ class VolumeCareIT {
     }
 
     @Test
+    void aSuspendedAppKeepsItsLastWritesAndItsVolumeCanBeExportedAndImported() throws InterruptedException {
+        create("unpaid", "always-on=on");
+        add("unpaid", "note-first");
+        var clients = new NoteWriters(edge, "unpaid.example").start();
+
+        cluster.ok("apps", "suspend", "unpaid");
+
+        clients.close();
+        assertIsRefusedAsSuspended("unpaid");
+        assertThat(cluster.run("apps", "deploy", "unpaid", "env.EDITION=2").err())
+                .contains("is suspended");
+        assertThat(cluster.ok("apps", "show", "unpaid")).contains("Suspended").doesNotContain("Dark");
+        Result piped =
+                cluster.sh("\"$@\" volumes export unpaid >unpaid.tar && \"$@\" volumes import unpaid <unpaid.tar");
+        assertThat(piped.exit()).as(piped.toString()).isZero();
+        assertIsRefusedAsSuspended("unpaid");
+
+        cluster.ok("apps", "resume", "unpaid");
+
+        assertThat(notes("unpaid")).contains("note-first");
+        clients.assertAllAreKept();
+    }
+
+    private void assertIsRefusedAsSuspended(String app) {
+        var reply = edge.awaitReply(
+                app + ".example",
+                any -> any.statusCode() == 200
+                        || any.headers().allValues("Lamplighter-Refused").contains("suspended"));
+        assertThat(reply.statusCode()).isEqualTo(503);
+    }
+
+    @Test
     void aRestoreOfTheFleetUnderARunningAppCanBeUndone() {
         create("shop");
         add("shop", "note-kept");

@@ -36,6 +36,8 @@ final class AppCalls {
                 .route("POST", "/v1/apps/*/deploy", Scope.APPS, calls.conditionalChange(AppCalls::deploy))
                 .route("POST", "/v1/apps/*/rollback", Scope.APPS, calls.conditionalChange(AppCalls::rollback))
                 .route("POST", "/v1/apps/*/restart", Scope.APPS, calls.conditionalChange(AppCalls::restart))
+                .route("POST", "/v1/apps/*/suspend", Scope.APPS, calls.conditionalChange(AppCalls::suspend))
+                .route("POST", "/v1/apps/*/resume", Scope.APPS, calls.conditionalChange(AppCalls::resume))
                 .route("POST", "/v1/apps/*/move", Scope.APPS, calls.conditionalChange(AppCalls::move))
                 .route("POST", "/v1/apps/*/confirm-lost", Scope.APPS, calls.conditionalChange(AppCalls::confirmLost));
     }
@@ -96,6 +98,16 @@ final class AppCalls {
         Duration timeout = given.timeout(USUAL_TIMEOUT);
         return operator -> AppRestart.run(operator.context(), app, timeout)
                 .thenApply(box -> AppJson.restarted(app, box.orElse(null)));
+    }
+
+    private static Operation suspend(Arguments given) {
+        String app = given.app();
+        return operator -> operator.definitions().suspend(app).thenApply(AppJson::defined);
+    }
+
+    private static Operation resume(Arguments given) {
+        String app = given.app();
+        return operator -> operator.definitions().resume(app).thenApply(AppJson::defined);
     }
 
     private static Operation move(Arguments given) {

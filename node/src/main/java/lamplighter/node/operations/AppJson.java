@@ -76,7 +76,8 @@ public final class AppJson {
         ObjectNode json = instance.objectNode()
                 .put("hostname", hostname)
                 .put("app", row.app())
-                .put("app_id", report.app().id().text());
+                .put("app_id", report.app().id().text())
+                .put("suspended", report.versions().isSuspended());
         return ownership(
                 row.name().equals(hostname)
                         ? json.put("etag", row.tag(report.app()))
@@ -165,6 +166,7 @@ public final class AppJson {
                 .put("version", versions.current().version());
         shown(versions.current()).forEach(json.putObject("definition")::put);
         json.put("image_digest", versions.current().digest())
+                .put("suspended", versions.isSuspended())
                 .put("served", versions.status() == Versions.Status.SERVED)
                 .put(
                         "rollback_version",

@@ -129,9 +129,29 @@ public final class AppDefinitions {
         return change(name, DefinitionChange.Kind.ROLLBACK, Map.of(), to, limit);
     }
 
+    /** Completes once the app has no run, and can get none. */
+    public CompletableFuture<Defined> suspend(String name) {
+        return AppSuspension.run(context, changes, name, true);
+    }
+
+    /** Completes once the app's next request would start it. */
+    public CompletableFuture<Defined> resume(String name) {
+        return AppSuspension.run(context, changes, name, false);
+    }
+
+    static AppRow toChange(String name, AppRegistry.Read read) {
+        AppRow app = read.app();
+        if (app == null) {
+            throw OperatorException.notFound("there is no app " + name);
+        } else if (app.isBeingCreated()) {
+            throw OperatorException.conflict(AppRegistry.unfinished(app));
+        }
+        return app;
+    }
+
     /** What a precondition on the app's definition names. */
     public static String tagOf(AppRef app, Versions versions) {
-        return Conditions.tag(app.id().text(), versions.lastAsked());
+        return Conditions.tag(app.id().text(), versions.changes());
     }
 
     private CompletableFuture<Defined> change(
@@ -139,12 +159,7 @@ public final class AppDefinitions {
         AppRegistry registry = changes.registryOf(name);
         Object[] command = {kind, name, new TreeMap<>(keys), String.valueOf(target)};
         return checked(keys).thenCompose(_ -> registry.readFor(command)).thenCompose(read -> {
-            AppRow app = read.app();
-            if (app == null) {
-                throw OperatorException.notFound("there is no app " + name);
-            } else if (app.isBeingCreated()) {
-                throw OperatorException.conflict(AppRegistry.unfinished(app));
-            }
+            AppRow app = toChange(name, read);
             return new DefinitionChange(
                             context,
                             changes,

@@ -137,6 +137,12 @@ final class DefinitionChange {
         return OperatorException.conflict("there is an app " + name + " already");
     }
 
+    static OperatorException lost(AppRef app) {
+        return OperatorException.conflict(
+                "the bucket has lost app %1$s; restore it with 'lamplighter restore DIR --lost-only', or accept the loss with 'lamplighter apps confirm-lost %1$s'"
+                        .formatted(app));
+    }
+
     static void refusing(Runnable check) {
         try {
             check.run();
@@ -337,8 +343,10 @@ final class DefinitionChange {
     private Definition next(SavedState state, Roster roster) {
         Versions versions = state.versions();
         if (kind != Kind.CREATE && (versions.status() == Versions.Status.LOST || (deploys() && state.lost()))) {
+            throw lost(app);
+        } else if (deploys() && versions.isSuspended()) {
             throw OperatorException.conflict(
-                    "the bucket has lost app %1$s; restore it with 'lamplighter restore DIR --lost-only', or accept the loss with 'lamplighter apps confirm-lost %1$s'"
+                    "app %1$s is suspended, so no version of it can be tried; use 'lamplighter apps set %1$s', or resume it first"
                             .formatted(app));
         } else if (deploys() && !versions.mayRun()) {
             throw OperatorException.conflict(

@@ -105,11 +105,15 @@ public record AppReport(
 
     /** Why its requests fail, or null. */
     public @Nullable String whyDark() {
-        return slotStatus.isDark() ? slotStatus.whyDark() : slotStatus.troubleOf(app.name());
+        return standing().isDark() ? standing().whyDark() : standing().troubleOf(app.name());
     }
 
     public @Nullable StoreTime darkSince() {
-        return slotStatus.darkSince(app.name());
+        return standing().darkSince(app.name());
+    }
+
+    private SlotStatus standing() {
+        return versions().isSuspended() ? slotStatus.forSuspendedApp() : slotStatus;
     }
 
     public Versions versions() {

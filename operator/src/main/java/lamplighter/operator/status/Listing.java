@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,14 +43,27 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
                 context,
                 session -> catalog(session, List.of(Range.NAMES))
                         .thenCompose(catalog -> OwnerSurvey.ofEverySlot(session, progress)
-                                .thenCombine(
-                                        LostApps.refused(session),
-                                        (survey, refused) -> new Listing(
-                                                entries(catalog, survey, refused, wanted), survey.boxes()))));
+                                .thenCompose(survey -> suspendedAndRefused(session, catalog, survey)
+                                        .thenCombine(
+                                                LostApps.refused(session),
+                                                (suspended, refused) -> new Listing(
+                                                        entries(catalog, survey, refused, suspended, wanted),
+                                                        survey.boxes())))));
+    }
+
+    private static CompletableFuture<Set<String>> suspendedAndRefused(
+            Session session, Catalog catalog, OwnerSurvey survey) {
+        Set<Integer> slots = survey.refusals().keySet();
+        return SuspendedApps.among(
+                session, slots.isEmpty() ? Stream.empty() : catalog.rows().filter(row -> slots.contains(row.slot())));
     }
 
     private static List<Entry> entries(
-            Catalog catalog, OwnerSurvey survey, Map<AppRow, SavedState> refused, Predicate<Entry> wanted) {
+            Catalog catalog,
+            OwnerSurvey survey,
+            Map<AppRow, SavedState> refused,
+            Set<String> suspended,
+            Predicate<Entry> wanted) {
         var held = new HashMap<String, Entry>();
         moving(catalog)
                 .forEach(mapping -> held.put(
@@ -57,8 +71,13 @@ public record Listing(List<Entry> hostnames, List<BoxReport> boxes) {
         var reasons = new HashMap<String, String>();
         refused.forEach((app, state) -> reasons.put(
                 app.name(), AppReport.refusal(app, state).orElseThrow().whyDark()));
-        Function<HostRow, Entry> settled = host ->
-                new Entry(host, requireNonNull(survey.slotStatus(host.slot())).refusing(reasons.get(host.app())));
+        Function<HostRow, Entry> settled = host -> {
+            SlotStatus status = requireNonNull(survey.slotStatus(host.slot()));
+            return new Entry(
+                    host,
+                    (suspended.contains(host.app()) ? status.forSuspendedApp() : status)
+                            .refusing(reasons.get(host.app())));
+        };
         return inOrder(
                 Stream.concat(
                                 catalog.hosts()

@@ -126,6 +126,18 @@ public final class OwnerSurvey {
         return found == null ? null : found.refusing(roster, slot);
     }
 
+    /** For each slot whose owner starts none of its apps, the reason. */
+    SortedMap<Integer, String> refusals() {
+        var refusals = new TreeMap<Integer, String>();
+        for (int slot = 0; slot < roster.slots(); slot++) {
+            SlotStatus status = slotStatus(slot);
+            if (status != null && !status.isDark() && status.refusal() != null) {
+                refusals.put(slot, status.refusal());
+            }
+        }
+        return refusals;
+    }
+
     Roster roster() {
         return roster;
     }

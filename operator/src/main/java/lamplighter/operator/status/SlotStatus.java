@@ -110,6 +110,11 @@ public record SlotStatus(
         return why == null ? this : new SlotStatus(server, whyDark, since, apps, beatAt, gap, why);
     }
 
+    /** Such an app is not meant to run, so only the lack of an owner counts against it. */
+    SlotStatus forSuspendedApp() {
+        return new SlotStatus(server, whyDark, since, List.of(), beatAt, gap, null);
+    }
+
     /** Why no box would start the slot's apps, or null. */
     static @Nullable String refusal(Roster roster, int slot) {
         Constraint constraint = roster.classOf(slot).constraint();

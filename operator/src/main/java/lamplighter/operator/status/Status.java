@@ -1,10 +1,8 @@
 package lamplighter.operator.status;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +27,7 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.catalog.Range;
+import lamplighter.protocol.state.catalog.Row;
 import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.link.ReachReports;
@@ -48,6 +47,7 @@ import lamplighter.protocol.warden.placement.Headroom;
  * @param examples the first few dark hostnames
  * @param lostApps the names of the {@link LostApps}
  * @param refusedApps those that no box would start, by name, with the reason
+ * @param unnamedRefusedApps the apps of further slots that no box would start. Nobody has looked whether they are suspended.
  */
 public record Status(
         Roster roster,
@@ -61,6 +61,7 @@ public record Status(
         List<Listing.Entry> examples,
         List<String> lostApps,
         SortedMap<String, String> refusedApps,
+        long unnamedRefusedApps,
         ReachReports reach,
         List<String> edgeAdvice,
         StoreTime now) {
@@ -71,6 +72,11 @@ public record Status(
 
     /** The hostnames of further dark slots are only counted. */
     private static final int MOST_READ = 20_000;
+
+    /** A report names no more apps than this for one reason, and counts the rest. */
+    public static final int MOST_NAMED = 1000;
+
+    private static final int MOST_REFUSED_SLOTS_READ = 128;
 
     public static CompletableFuture<Status> read(Context context, Progress progress) {
         return Session.once(context, session -> {
@@ -115,7 +121,11 @@ public record Status(
 
     /** Whether every app would also answer. */
     public boolean allWell() {
-        return allServed() && failingApps().isEmpty() && refusedApps.isEmpty() && lostApps.isEmpty();
+        return allServed()
+                && failingApps().isEmpty()
+                && refusedApps.isEmpty()
+                && unnamedRefusedApps == 0
+                && lostApps.isEmpty();
     }
 
     /** Which deadline the fleet could miss, if it has outgrown its budget, and the budget that would do. */
@@ -145,6 +155,35 @@ public record Status(
         return !hasDark() && movingHostnames == 0 && movingSlots == 0 && unreadSlots == 0;
     }
 
+    private static Map<Integer, String> worthNaming(SortedMap<Integer, String> refused, SlotCounts counts) {
+        var chosen = new TreeMap<Integer, String>();
+        int apps = 0;
+        for (Map.Entry<Integer, String> slot : refused.entrySet()) {
+            if (apps < MOST_NAMED && chosen.size() < MOST_REFUSED_SLOTS_READ && counts.appsIn(slot.getKey()) > 0) {
+                chosen.put(slot.getKey(), slot.getValue());
+                apps += counts.appsIn(slot.getKey());
+            }
+        }
+        return chosen;
+    }
+
+    private static CompletableFuture<SortedMap<String, String>> refusedIn(
+            Session session, Catalog catalog, Map<Integer, String> slots, Map<AppRow, SavedState> lostApps) {
+        List<Row> rows = catalog.rowsOfSlots(slots.keySet());
+        return SuspendedApps.among(session, rows.stream()).thenApply(suspended -> {
+            var apps = new TreeMap<String, String>();
+            rows.stream()
+                    .filter(row -> row instanceof AppRow app && !app.isDeleting() && !suspended.contains(app.name()))
+                    .forEach(app -> apps.put(app.name(), slots.get(app.slot())));
+            lostApps.forEach((app, state) -> {
+                if (!state.hasLoss() && !state.versions().isSuspended()) {
+                    apps.put(app.name(), SlotStatus.undefined(app.name(), false).whyDark());
+                }
+            });
+            return apps;
+        });
+    }
+
     private static CompletableFuture<Status> round(
             Session session,
             OwnerSurvey survey,
@@ -153,13 +192,13 @@ public record Status(
             SortedMap<AppRow, SavedState> lostApps) {
         return survey.resolve(ROUND).thenCompose(_ -> {
             var dark = new TreeMap<Integer, SlotStatus>();
-            var refused = new HashMap<Integer, String>();
+            SortedMap<Integer, String> allRefused = survey.refusals();
+            Map<Integer, String> refused =
+                    worthNaming(allRefused, earlier.head().counts());
             for (int slot = 0; slot < survey.roster().slots(); slot++) {
                 SlotStatus slotStatus = survey.slotStatus(slot);
                 if (slotStatus != null && slotStatus.isDark()) {
                     dark.put(slot, slotStatus);
-                } else if (slotStatus != null && slotStatus.refusal() != null) {
-                    refused.put(slot, slotStatus.refusal());
                 }
             }
             StoreTime now = session.rosters().storeNow();
@@ -190,32 +229,28 @@ public record Status(
                 }
                 moving.forEach(mapping -> unowned.put(mapping, SlotStatus.moving(mapping, names.head())));
                 List<Listing.Entry> entries = darkAmong(unowned, now);
-                var refusedApps = new TreeMap<String, String>();
-                catalog.rowsOfSlots(refused.keySet()).stream()
-                        .filter(row -> row instanceof AppRow app && !app.isDeleting())
-                        .forEach(app -> refusedApps.put(app.name(), refused.get(app.slot())));
-                lostApps.forEach((app, state) -> {
-                    if (!state.hasLoss()) {
-                        refusedApps.put(
-                                app.name(),
-                                SlotStatus.undefined(app.name(), false).whyDark());
-                    }
-                });
-                return completedFuture(new Status(
-                        survey.roster(),
-                        catalog.head(),
-                        survey.boxes(),
-                        names.head().hostnames(),
-                        entries.size() + countedDark,
-                        countedByMoving.getOrDefault(true, 0L) + unowned.size() - entries.size(),
-                        survey.moving(),
-                        survey.doubtful(),
-                        entries.stream().limit(EXAMPLES).toList(),
-                        LostApps.lostAmong(lostApps).stream().map(AppRow::name).toList(),
-                        refusedApps,
-                        survey.reach(),
-                        EdgeAdvice.on(survey),
-                        now));
+                return refusedIn(session, catalog, refused, lostApps)
+                        .thenApply(refusedApps -> new Status(
+                                survey.roster(),
+                                catalog.head(),
+                                survey.boxes(),
+                                names.head().hostnames(),
+                                entries.size() + countedDark,
+                                countedByMoving.getOrDefault(true, 0L) + unowned.size() - entries.size(),
+                                survey.moving(),
+                                survey.doubtful(),
+                                entries.stream().limit(EXAMPLES).toList(),
+                                LostApps.lostAmong(lostApps).stream()
+                                        .map(AppRow::name)
+                                        .toList(),
+                                refusedApps,
+                                allRefused.keySet().stream()
+                                        .filter(slot -> !refused.containsKey(slot))
+                                        .mapToLong(catalog.head().counts()::appsIn)
+                                        .sum(),
+                                survey.reach(),
+                                EdgeAdvice.on(survey),
+                                now));
             });
         });
     }

@@ -77,6 +77,11 @@ public interface AppTenure {
         return false;
     }
 
+    /** As of the latest read of its state or change of its definition. Every start reads first, so none begins while this is true. */
+    default boolean isSuspended() {
+        return false;
+    }
+
     /** What the latest of its routes said, for a run of that version. */
     default @Nullable Routed routed(long version) {
         return null;

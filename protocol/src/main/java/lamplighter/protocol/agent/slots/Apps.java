@@ -108,6 +108,11 @@ public interface Apps {
         endRun(app, done);
     }
 
+    /** The app {@linkplain AppTenure#isSuspended is suspended}. Refuses those who wait for it, and then does as {@link #endRun} does. */
+    default void suspend(AppTenure app, Runnable done) {
+        endRun(app, done);
+    }
+
     /**
      * Ends the app's admitted requests of these routes, and leaves its run and its other requests alone. Those that it has not
      * seen go back to their edges. The others get the drain timeout. Done once none is left.

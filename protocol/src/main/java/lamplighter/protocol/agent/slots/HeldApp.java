@@ -50,6 +50,7 @@ final class HeldApp implements AppTenure {
     private volatile boolean admits = true;
     private volatile boolean mayCommit = true;
     private volatile boolean isKept;
+    private volatile boolean isSuspended;
 
     HeldApp(OwnershipContext ownership, Holding holding, AppRef app) {
         this.ownership = ownership;
@@ -99,7 +100,18 @@ final class HeldApp implements AppTenure {
         }
     }
 
+    @Override
+    public boolean isSuspended() {
+        return isSuspended;
+    }
+
+    /** On the protocol thread, where a lookup ends only with what is current. So no older answer can follow a newer. */
+    void noteSuspension(SavedState state) {
+        isSuspended = state.versions().isSuspended();
+    }
+
     private void wasRead(SavedState state) {
+        noteSuspension(state);
         lastJob = holding.jobs().latest(app.id(), state);
         Symptoms symptoms = state.versions().symptoms();
         if (symptoms != null && symptoms.strayBytes()) {

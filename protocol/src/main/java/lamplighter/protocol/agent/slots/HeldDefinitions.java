@@ -84,6 +84,18 @@ final class HeldDefinitions {
             HeldApp app = holding.held(order.app());
             if (app == null) {
                 done.run();
+                return;
+            }
+            app.noteSuspension(state);
+            if (versions.isSuspended()) {
+                ownership
+                        .apps()
+                        .suspend(
+                                app,
+                                () -> onProtocolThread(() -> {
+                                    holding.startFailures().left(order.app());
+                                    done.run();
+                                }));
             } else if (versions.mayRun()) {
                 ownership.apps().redefine(app, NextRun.of(versions), done);
             } else {

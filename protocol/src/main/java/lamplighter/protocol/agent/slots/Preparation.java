@@ -339,7 +339,9 @@ final class Preparation {
                         new StateTree(next.binding(), this::readPage)
                                 .find(next.app().id()),
                         state -> {
-                            if (StatePages.asRead(state) instanceof AppTenure.State.Known known && isCurrent(next)) {
+                            if (StatePages.asRead(state) instanceof AppTenure.State.Known known
+                                    && !state.versions().isSuspended()
+                                    && isCurrent(next)) {
                                 give(next.inheritance(), noticeOf(next, known));
                             }
                             fetching--;

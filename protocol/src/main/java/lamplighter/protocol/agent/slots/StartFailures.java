@@ -115,7 +115,7 @@ final class StartFailures {
         }
     }
 
-    /** The app is no longer in this slot. */
+    /** The app is no longer in this slot, or is suspended. */
     void left(AppId app) {
         failing.remove(app);
         suspected.remove(app);

@@ -76,6 +76,7 @@ final class StartGate {
     private void readInPlace(HeldApp app, BooleanSupplier isForDeploy, LocalTick since, Consumer<State> reply) {
         app.readForStart(state -> {
             if (!(state instanceof State.Known known)
+                    || app.isSuspended()
                     || isInPlace(app, known.definition().constraint())) {
                 reply.accept(state);
                 return;

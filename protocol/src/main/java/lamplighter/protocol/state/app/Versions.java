@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param history the last few versions before the current one to have served, newest first, to which a rollback may return by number
  * @param symptoms of the last version to have shown any
  * @param volume null until a version with folders is about to run. It outlasts every version, even one that has no folders.
+ * @param suspension null until an operator first suspends or resumes the app
  */
 public record Versions(
         Status status,
@@ -47,7 +48,8 @@ public record Versions(
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Definition> history,
 
         @Format4 @Nullable Symptoms symptoms,
-        @Format4 @Nullable AppVolume volume) {
+        @Format4 @Nullable AppVolume volume,
+        @Format4 @Nullable Suspension suspension) {
     /** An app that has never been given a definition is taken to have served without one. */
     public static final Versions NONE = blank(Status.SERVED);
 
@@ -114,7 +116,11 @@ public record Versions(
             @Format4 @Nullable RequestId id) {}
 
     private static Versions blank(Status status) {
-        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of(), null, null);
+        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of(), null, null, null);
+    }
+
+    public boolean isSuspended() {
+        return suspension != null && suspension.isOn();
     }
 
     public boolean mayRun() {
@@ -139,7 +145,7 @@ public record Versions(
 
     /** Whether the app is woken with no visitor. */
     public boolean runsUnasked() {
-        return current.runsUnasked();
+        return current.runsUnasked() && !isSuspended();
     }
 
     /** The versions that have served and are still kept, newest first. */
@@ -160,6 +166,11 @@ public record Versions(
     /** The highest version that has been asked for. Each operator's change raises it, and no box does. */
     public long lastAsked() {
         return deploying == null ? latest() : deploying.definition().version();
+    }
+
+    /** Rises with each operator's change, also of its suspension. */
+    public long changes() {
+        return lastAsked() + (suspension == null ? 0 : suspension.changes());
     }
 
     /** The last change, if it did not succeed. */
@@ -222,14 +233,25 @@ public record Versions(
                 proves ? null : failure,
                 history,
                 symptoms,
-                volume);
+                volume,
+                suspension);
     }
 
     /** A run of that version has failed to start. That counts only against a version which has never served, and has a fallback. */
     public Versions failed(Definition run, String cause) {
         return fallback() != null && current.startsAs(run)
                 ? new Versions(
-                        status, current, earlier, deploying, log, changed, shortened(cause), history, symptoms, volume)
+                        status,
+                        current,
+                        earlier,
+                        deploying,
+                        log,
+                        changed,
+                        shortened(cause),
+                        history,
+                        symptoms,
+                        volume,
+                        suspension)
                 : this;
     }
 
@@ -248,11 +270,13 @@ public record Versions(
                 failure,
                 history,
                 symptoms,
-                volume);
+                volume,
+                suspension);
     }
 
     public Versions showing(@Nullable Symptoms seen) {
-        return new Versions(status, current, earlier, deploying, log, changed, failure, history, seen, volume);
+        return new Versions(
+                status, current, earlier, deploying, log, changed, failure, history, seen, volume, suspension);
     }
 
     public boolean hasVolume(String id) {
@@ -260,20 +284,39 @@ public record Versions(
     }
 
     public Versions withVolume(@Nullable AppVolume other) {
-        return new Versions(status, current, earlier, deploying, log, changed, failure, history, symptoms, other);
+        return new Versions(
+                status, current, earlier, deploying, log, changed, failure, history, symptoms, other, suspension);
+    }
+
+    public Versions withSuspension(@Nullable Suspension other) {
+        return new Versions(
+                status, current, earlier, deploying, log, changed, failure, history, symptoms, volume, other);
     }
 
     /** The same, for an app that must not run until an operator has finished with it. */
     public Versions awaitingOperator() {
         Versions ended = endDeploy(Ending.INTERRUPTED, "the app was restored");
         return new Versions(
-                Status.AWAITED, current, earlier, null, ended.log, changed, failure, history, symptoms, volume);
+                Status.AWAITED,
+                current,
+                earlier,
+                null,
+                ended.log,
+                changed,
+                failure,
+                history,
+                symptoms,
+                volume,
+                suspension);
     }
 
-    /** A backup's versions, in place of these. It counts as a change, so later versions are numbered above both. */
+    /** A backup's versions, in place of these. It counts as a change, so later versions are numbered above both. It neither
+     * suspends nor resumes an app that exists. */
     public Versions restoredTo(Versions backup, String request) {
         var outcome = new Outcome(request, Math.max(lastAsked(), backup.lastAsked()) + 1, Ending.APPLIED, null, null);
-        return backup.with(null, List.of(outcome)).withVolume(volume);
+        return backup.with(null, List.of(outcome))
+                .withVolume(volume)
+                .withSuspension(suspension == null ? backup.suspension : suspension);
     }
 
     /** The first volume to be stored stands. */
@@ -307,7 +350,8 @@ public record Versions(
                 null,
                 next.keepsHistory() ? keptAsFarAsTheyFit() : history,
                 symptoms,
-                volume);
+                volume,
+                suspension);
     }
 
     private List<Definition> keptAsFarAsTheyFit() {
@@ -319,7 +363,8 @@ public record Versions(
     }
 
     private Versions with(@Nullable Attempt attempt, List<Outcome> logged) {
-        return new Versions(status, current, earlier, attempt, logged, changed, failure, history, symptoms, volume);
+        return new Versions(
+                status, current, earlier, attempt, logged, changed, failure, history, symptoms, volume, suspension);
     }
 
     private List<Outcome> logging(Attempt attempt, Ending ending, @Nullable String cause) {

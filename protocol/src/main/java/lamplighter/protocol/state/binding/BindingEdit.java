@@ -146,6 +146,9 @@ public final class BindingEdit {
     public BindingEdit edit(DefinitionEdit edit) {
         if (edit instanceof DefinitionEdit.EndDeploy end && end.ending() == Versions.Ending.APPLIED) {
             suspicion = suspicion.holding(end.app().id(), null);
+        } else if (edit instanceof DefinitionEdit.Suspend change
+                && change.suspension().isOn()) {
+            suspicion = suspicion.holding(change.app().id(), null); // It is no longer failing, and cannot run.
         }
         return state(state.edited(edit));
     }

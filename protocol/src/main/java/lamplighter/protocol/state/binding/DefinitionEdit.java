@@ -8,6 +8,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Suspension;
 import lamplighter.protocol.state.app.Symptoms;
 import lamplighter.protocol.state.app.Versions;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(DefinitionEdit.Showed.class),
     @JsonSubTypes.Type(DefinitionEdit.VolumeMade.class),
     @JsonSubTypes.Type(DefinitionEdit.VolumeSaved.class),
-    @JsonSubTypes.Type(DefinitionEdit.SetVolume.class)
+    @JsonSubTypes.Type(DefinitionEdit.SetVolume.class),
+    @JsonSubTypes.Type(DefinitionEdit.Suspend.class)
 })
 public sealed interface DefinitionEdit {
     AppRef app();
@@ -43,6 +45,7 @@ public sealed interface DefinitionEdit {
             case VolumeMade made -> before.volumeMade(made.volume());
             case VolumeSaved saved -> before.volumeSaved(saved.volume());
             case SetVolume set -> before.withVolume(set.volume());
+            case Suspend suspend -> before.withSuspension(suspend.suspension());
             case Pinned pinned -> before.pinned(pinned.found());
             case Failed failed -> before.failed(failed.run(), failed.cause());
         };
@@ -73,6 +76,9 @@ public sealed interface DefinitionEdit {
 
     /** An operator's, for the app's next run. */
     record SetVolume(AppRef app, @Format4 @Nullable AppVolume volume) implements DefinitionEdit {}
+
+    /** An operator's, which suspends the app or resumes it. */
+    record Suspend(AppRef app, @Format4 Suspension suspension) implements DefinitionEdit {}
 
     /**
      * What the next start would find out again. It goes straight into the app's page, or is dropped. So it never lies in a stored

@@ -242,8 +242,13 @@ final class BystandersUndisturbed extends Checker {
     }
 
     private boolean mayStop(Agent agent, Tenure tenure, AppRef app) {
-        // A new version is for the next run, unless the box may no longer have this one.
-        boolean mayBeBarred = movable.contains(app.name()) || history.hasLostState(app.id());
+        // A new version is for the next run, unless the box may no longer have this one, or the app is suspended.
+        AppRow row = history.catalog().app(app.name());
+        boolean mayBeBarred = movable.contains(app.name())
+                || history.hasLostState(app.id())
+                || (row != null
+                        && row.id().equals(app.id())
+                        && history.versionsOf(row).isSuspended());
         if (ordersFor(tenure)
                 .anyMatch(order ->
                         app.id().equals(stoppedBy(order)) && (mayBeBarred || !(order instanceof Order.Define)))) {
