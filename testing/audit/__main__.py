@@ -40,6 +40,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--slots", type=int, metavar="N", help="passed to init; a small number makes apps share slots")
     add("--set", dest="settings", nargs="+", default=[], type=_setting, metavar="KEY=VALUE", help="cluster settings")
     add("--prepare", action="store_true", help="give every box an --app-prepare program")
+    add("--dial-out", action="store_true", help="have every second box connect to the edges")
     add("--only", dest="phases", nargs="+", choices=NAMES, default=NAMES, metavar="PHASE", help="run just these phases")
     add("--short", action="store_true", help="four boxes for five minutes: an outage, deploys, a storm and damage")
     apps = partial(parser.add_mutually_exclusive_group().add_argument, dest="apps", action="store_const")

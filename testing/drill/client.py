@@ -133,11 +133,12 @@ class Node:
         relayed: Sequence[Literal["bucket", "edges"]] = (),
         passes_for: str | None = None,
         apps: dict[str, object] | None = None,
+        dial_out: bool = False,
     ) -> None:
         """Only `relayed` paths can be cut. `apps` has a `command`, for box `number` of so many `boxes` here."""
         self.role, self.name, self._fleet = role, name, fleet
         identity = {"role": role, "name": passes_for or name, "pool": pool, "skew_ms": 1000 * skew_s}
-        added = self._ask("add", **identity, flags=flags, relayed=relayed, apps=apps).result()
+        added = self._ask("add", **identity, flags=flags, relayed=relayed, apps=apps, dial_out=dial_out).result()
         self.listen, self.admin = _address(added["listen"]), _address(added["admin"])
         self.disk = Path(added["data"])
 

@@ -108,5 +108,6 @@ class Fleet:
             skew_s=skew_s,
             relayed=("bucket", "edges"),
             passes_for=passes_for,
+            dial_out=self._options.dial_out and (role == "edge" or number % 2 == 1),
         )
         return Node(machine, self._journal)

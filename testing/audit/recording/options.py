@@ -17,6 +17,7 @@ class Options:
     slots: int | None
     settings: dict[str, str]
     prepare: bool
+    dial_out: bool
     phases: list[str]
     apps: Literal["demo", "command", "containers"]
     damage: str

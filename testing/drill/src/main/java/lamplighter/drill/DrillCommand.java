@@ -78,6 +78,9 @@ public final class DrillCommand implements Callable<Integer> {
             description = "Default: 1, unless the fleet is too big for this machine.")
     private @Nullable Integer boxesPerProcess;
 
+    @Option(names = "--dial-out", description = "Start every box with --dial-out.")
+    private boolean dialOut;
+
     @Option(
             names = "--store-data",
             paramLabel = "DIR",
@@ -144,7 +147,8 @@ public final class DrillCommand implements Callable<Integer> {
                 || appCommand != null
                 || launcher != null
                 || boxesPerProcess != null
-                || storeData != null) {
+                || storeData != null
+                || dialOut) {
             throw new BadInput("--attach starts no fleet, and takes no other option than --out");
         }
         Attachment fleet = Attachment.read(file);
@@ -164,7 +168,10 @@ public final class DrillCommand implements Callable<Integer> {
         if (boxesPerProcess != null && boxesPerProcess < 1) {
             throw new BadInput("--boxes-per-process must be at least 1, not " + boxesPerProcess);
         }
-        Layout layout = boxesPerProcess == null ? Layout.fitting(scenario) : new Layout(scenario, boxesPerProcess);
+        var layout = new Layout(
+                scenario,
+                boxesPerProcess == null ? Layout.fitting(scenario).boxesPerProcess() : boxesPerProcess,
+                dialOut);
         Scenario.Traffic traffic = scenario.traffic();
         if (scenario.apps() == null && traffic.polls() + traffic.streams() + traffic.websockets() > 0) {
             throw new BadInput("polls, streams and websockets need real apps: add \"apps\" to the scenario");

@@ -112,6 +112,11 @@ public final class Fleet implements AutoCloseable {
             Path hosts = dir.work().resolve(first.label() + ".hosts");
             javaOptions = "-Djdk.net.hosts.file=" + Files.writeString(hosts, ip + " " + Network.BOXES_HOST + "\n");
         }
+        if (first.role() == Role.BOX && first.dialOut()) {
+            Path hosts = Files.writeString(dir.work().resolve(first.label() + ".hosts"), "");
+            network.addDialer(first.label(), hosts, first.relayed().contains(Link.EDGES) ? addresses : null);
+            javaOptions += " -Djdk.net.hosts.file=" + hosts;
+        }
         var machine = new Machine(launcher, first.role(), first.pool(), nodes, arguments, javaOptions, trouble);
         machines.add(machine);
         return machine;
@@ -161,14 +166,27 @@ public final class Fleet implements AutoCloseable {
         arguments.addAll(List.of(
                 "--name=" + spec.name(),
                 "--pool=" + spec.pool(),
-                "--listen=" + text(host.listen()),
                 "--admin=" + text(host.admin()),
                 "--clock-skew=" + spec.skewMs() + "ms",
                 "--endpoint=" + endpoint(spec.relayed().contains(Link.BUCKET) ? spec.label() : null)));
-        if (spec.role() == Role.BOX && spec.relayed().contains(Link.EDGES)) {
-            arguments.add("--advertise=" + network.addBox(spec.label(), host.listen()));
-        }
+        arguments.addAll(portFlags(spec, host.listen()));
         return new Node(spec.label(), host.listen(), host.admin(), data, arguments);
+    }
+
+    private List<String> portFlags(NodeSpec spec, InetSocketAddress listen) {
+        if (spec.role() == Role.BOX && spec.dialOut()) {
+            return List.of("--dial-out");
+        }
+        var flags = new ArrayList<>(List.of("--listen=" + text(listen)));
+        boolean relayed = spec.relayed().contains(Link.EDGES);
+        if (spec.dialOut()) {
+            InetSocketAddress forBoxes = addresses.next().listen();
+            flags.add("--box-listen=" + text(forBoxes));
+            flags.add("--box-advertise=" + (relayed ? network.addBoxPort(spec.label(), forBoxes) : text(forBoxes)));
+        } else if (spec.role() == Role.BOX && relayed) {
+            flags.add("--advertise=" + network.addBox(spec.label(), listen));
+        }
+        return flags;
     }
 
     /** HTTPS, as in production, but for a path through a relay, which reads the puts that pass. */

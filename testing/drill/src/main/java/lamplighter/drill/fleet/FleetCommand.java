@@ -203,7 +203,8 @@ public final class FleetCommand implements Callable<Integer> {
                 flags,
                 texts(request.path("relayed")).stream()
                         .map(link -> Link.valueOf(link.toUpperCase(Locale.ROOT)))
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                request.path("dial_out").asBoolean());
     }
 
     private static Machine machine(Fleet fleet, JsonNode request) {

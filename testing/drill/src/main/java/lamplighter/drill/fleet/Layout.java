@@ -15,7 +15,7 @@ import lamplighter.drill.scenario.Scenario.Target;
  * How a pool's boxes are dealt into processes. A signal hits a whole process, so in a fleet too big for one process
  * each, enough boxes still get their own to be the victims of every small event and to round off every large one.
  */
-public record Layout(Scenario scenario, int boxesPerProcess) {
+public record Layout(Scenario scenario, int boxesPerProcess, boolean dialOut) {
     private static final long BYTES_PER_BOX = 150L << 20;
     private static final long LEAST_BYTES_PER_PROCESS = 90L << 20;
     private static final long LEAST_BYTES_PER_SHARED_BOX = 2L << 20;
@@ -28,6 +28,10 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
 
     /** Leaves a choice, even if other events have taken some. */
     private static final int RELAYED_PER_VICTIM = 3;
+
+    public Layout(Scenario scenario, int boxesPerProcess) {
+        this(scenario, boxesPerProcess, false);
+    }
 
     /** One box a process if this machine has room for that. */
     public static Layout fitting(Scenario scenario) {
@@ -64,6 +68,10 @@ public record Layout(Scenario scenario, int boxesPerProcess) {
                 scenario.events().stream()
                         .mapToInt(event -> singlesFor(event, pool, boxes))
                         .sum());
+        if (dialOut) {
+            // A box finds its relays by its process's hosts file.
+            singles = Math.clamp(relayed(pool), singles, boxes);
+        }
         var sizes = new ArrayList<>(Collections.nCopies(singles, 1));
         for (int left = boxes - singles; left > 0; left -= boxesPerProcess) {
             sizes.add(Math.min(left, boxesPerProcess));

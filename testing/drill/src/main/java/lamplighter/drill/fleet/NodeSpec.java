@@ -9,8 +9,17 @@ import lamplighter.drill.scenario.Role;
  *
  * @param label names its log and disk; it differs from {@code name} only for a second agent under a live name
  * @param relayed the paths that go through a relay, and so can be cut
+ * @param dialOut whether a box dials out, or an edge takes such boxes
  */
-record NodeSpec(Role role, String label, String name, String pool, long skewMs, List<String> flags, Set<Link> relayed) {
+record NodeSpec(
+        Role role,
+        String label,
+        String name,
+        String pool,
+        long skewMs,
+        List<String> flags,
+        Set<Link> relayed,
+        boolean dialOut) {
     enum Link {
         /** From the node to the store. */
         BUCKET,
@@ -19,6 +28,6 @@ record NodeSpec(Role role, String label, String name, String pool, long skewMs, 
     }
 
     static NodeSpec store(List<String> flags) {
-        return new NodeSpec(Role.STORE, "store", "store", "", 0, flags, Set.of());
+        return new NodeSpec(Role.STORE, "store", "store", "", 0, flags, Set.of(), false);
     }
 }

@@ -211,7 +211,8 @@ public final class ScenarioFleet implements AutoCloseable {
     private NodeSpec spec(Role role, String name, String pool, List<String> flags, boolean relayed) {
         long skewMs = Math.round((2 * skews.nextDouble() - 1) * scenario.clockSkewS() * 1000);
         skewsMs.put(name, skewMs);
-        return new NodeSpec(role, name, name, pool, skewMs, flags, relayed ? Set.of(Link.EDGES) : Set.of());
+        return new NodeSpec(
+                role, name, name, pool, skewMs, flags, relayed ? Set.of(Link.EDGES) : Set.of(), layout.dialOut());
     }
 
     private void confine(ProcessHandle process, int firstCore, int endCore) throws InterruptedException {

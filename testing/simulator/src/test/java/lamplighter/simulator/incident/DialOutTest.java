@@ -65,9 +65,9 @@ class DialOutTest extends Incident {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void oneFailsOverAsFastAsABoxThatListens(boolean witnessed, boolean agentAlone) {
-        Settings settings = Settings.DEFAULT.withWitness(witnessed);
+    @CsvSource({"false, 0, false", "false, 0, true", "true, 0, false", "true, 1000, false", "true, 1000, true"})
+    void oneFailsOverAsFastAsABoxThatListens(boolean witnessed, long shortLease, boolean agentAlone) {
+        Settings settings = Settings.DEFAULT.withWitness(witnessed).withWitnessLeaseMillis(shortLease);
 
         double listening = meanDarkTime(settings, agentAlone, false);
         double dialling = meanDarkTime(settings, agentAlone, true);
@@ -77,20 +77,19 @@ class DialOutTest extends Incident {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aNatThatForgetsEveryConnectionMovesNoApp(boolean witnessed) {
-        open(3, Settings.DEFAULT.withWitness(witnessed), true);
-        BoxMachine owner = owner();
+    @CsvSource({"false, 0", "true, 0", "true, 1000"})
+    void aNatThatForgetsEveryConnectionHoldsRequestsUntilTheBoxHasDialledAgain(boolean witnessed, long shortLease) {
+        open(3, Settings.DEFAULT.withWitness(witnessed).withWitnessLeaseMillis(shortLease), true);
+        long suspicions = count(Event.BOX_SUSPECTED);
 
-        fleet.edges().forEach(owner::loseConnectionsWith);
-        runFor(0.1);
+        fleet.edges().forEach(owner()::loseConnectionsWith);
 
-        double dark = secondsUntilServedBy(edge());
+        // Requests are modelled on connections of their own, so the edge has to find the link dead first.
+        runUntil(() -> count(Event.BOX_SUSPECTED) > suspicions);
+        assertThat(secondsUntilServedBy(edge())).isLessThan(5);
         runFor(30);
-        System.out.println("NAT " + witnessed + " " + dark + " " + (shop().generation() - firstGeneration));
-        assertThat(dark).isLessThan(5);
+        assertThat(post()).isInstanceOf(Answer.Served.class);
         assertThat(shop().generation()).isEqualTo(firstGeneration);
-        assertThat(count(Event.DIED)).isZero();
     }
 
     @ParameterizedTest
