@@ -1,6 +1,6 @@
 """Compares boxes that dial out with boxes that listen, behind one edge: CPU for a request, and a failover.
 
-python3 -m bench.dial_out [--apps 40000] [--rounds 7]
+python3 -m bench.dial_out [--apps 40000] [--rounds 60]
 
 It checks every answer. `lamplighter drill --dial-out` times whole fleets.
 """
@@ -24,8 +24,9 @@ from testing.drill.client import LAUNCHER, Fleet, Node
 
 KINDS = ("listens", "dials")
 CONNECTIONS = 32
-PASSES = 300
+PASSES = 100
 HOSTNAMES = 400
+WARM_UPS = 20
 
 
 def answer(connection: http.client.HTTPConnection, hostname: str) -> dict[str, Any] | None:
@@ -104,7 +105,7 @@ def main() -> None:
     """Prints a row for each kind of box."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--apps", type=int, default=40_000, help=f"at least {HOSTNAMES}")
-    parser.add_argument("--rounds", type=int, default=7)
+    parser.add_argument("--rounds", type=int, default=60)
     flags = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -113,17 +114,18 @@ def main() -> None:
     ):
         edge, boxes = start_fleet(fleet, Path(folder), max(flags.apps, HOSTNAMES))
         first = {said["app"]: said for said in pool.map(lambda i: served(edge, f"site-{i}.example"), range(HOSTNAMES))}
-        held = {kind: [name for name, said in first.items() if said["box"] == f"{kind}-1"] for kind in KINDS}
+        held = {box: [name for name, said in first.items() if said["box"] == box] for box in boxes}
 
         costs = defaultdict(list)
-        for turn in range(-3, flags.rounds):
+        for turn in range(-WARM_UPS, flags.rounds):
             for kind in KINDS if turn % 2 else reversed(KINDS):
-                costs[kind if turn >= 0 else "warm-up"].append(cost(edge, boxes[f"{kind}-1"], held[kind]))
+                box = f"{kind}-{1 + turn // 2 % 2}"
+                costs[kind if turn >= 0 else "warm-up"].append(cost(edge, boxes[box], held[box]))
 
         for kind in KINDS:
             boxes[f"{kind}-1"].kill("all")
         died, dark = time.monotonic(), defaultdict(list)
-        for said in pool.map(lambda name: served(edge, name), held["listens"] + held["dials"]):
+        for said in pool.map(lambda name: served(edge, name), held["listens-1"] + held["dials-1"]):
             if said["generation"] <= first[said["app"]]["generation"]:
                 raise SystemExit(f"{said} follows {first[said['app']]}")
             dark[first[said["app"]]["box"], said["box"]].append(said["at"] - died)
@@ -133,7 +135,9 @@ def main() -> None:
     medians = {kind: statistics.median(costs[kind]) for kind in KINDS}
     for kind in KINDS:
         print(f"a box that {kind}: {medians[kind]:.1f} us of CPU ({min(costs[kind]):.1f} to {max(costs[kind]):.1f})")
-    print(f"ratio {medians['dials'] / medians['listens']:.3f}")
+    ratios = [dials / listens for dials, listens in zip(costs["dials"], costs["listens"], strict=True)]
+    error = statistics.stdev(ratios) / len(ratios) ** 0.5
+    print(f"ratio in a round: mean {statistics.geometric_mean(ratios):.3f}, standard error {error:.3f}")
 
 
 if __name__ == "__main__":
