@@ -1,9 +1,9 @@
 package lamplighter.simulator.incident;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.link.EdgeDirectory;
