@@ -26,7 +26,7 @@ public final class JsonLines {
             .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
             .rootValueSeparator("")
             .build();
-    private static final Duration GATHER = Duration.ofMillis(50);
+    private static final Duration GATHER = Duration.ofMillis(100);
     private static final Duration LAST_LINES = Duration.ofSeconds(2);
 
     /** Formatting a time costs as much as the rest of a line, and a busy edge has many lines in each millisecond. */

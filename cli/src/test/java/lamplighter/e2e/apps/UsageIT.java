@@ -114,7 +114,12 @@ class UsageIT {
         assertThat(sum(usage, "memory_byte_seconds") / sum(usage, "awake_seconds"))
                 .isBetween(2e6, 100e6);
 
-        try (var odd = new Client(edge, "GET /\"},{\\", "unknown.test", "User-Agent: \"\\ caf\u00c3\u00a9 \u00ff");
+        try (var odd = new Client(
+                        edge,
+                        "GET /\"},{\\",
+                        "unknown.test",
+                        "X-Forwarded-For: 192.0.2.1",
+                        "User-Agent: \"\\ caf\u00c3\u00a9 \u00ff");
                 var malformed = new Client(edge, "NONSENSE", APP);
                 var dark = new Client(edge, "GET /dark", APP)) {
             odd.readThrough(" 404 ");
@@ -134,6 +139,7 @@ class UsageIT {
                 .containsEntry("bytes_out", sent.get("bytes_out"));
         assertThat(answered).extracting(line -> line.path("box").asText()).containsOnly("a", "b");
         assertThat(lines)
+                .allMatch(line -> line.path("client").asText().equals("127.0.0.1"))
                 .anyMatch(line -> line.path("path").asText().equals("/\"},{\\")
                         && line.path("user_agent").asText().equals("\"\\ caf\u00e9 \ufffd"))
                 .anyMatch(line -> line.path("path").asText().equals("/dark")

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code --access-log}: a JSON line for each request, as it ends. A line that the disk has no time or room for is dropped, and counted. */
 public final class AccessLog {
-    /** For each of the proxy's threads: about 10,000 lines. */
-    private static final int MOST_BYTES_WAITING = 4 << 20;
+    /** For each of the proxy's threads: about 25,000 lines. */
+    private static final int MOST_BYTES_WAITING = 8 << 20;
 
     private final JsonLines lines;
     private final String edge;
@@ -55,7 +55,6 @@ public final class AccessLog {
         METHOD,
         HOST,
         PATH,
-        FORWARDED_FOR,
         REFERER,
         USER_AGENT;
 
@@ -127,19 +126,22 @@ public final class AccessLog {
     void add(Exchange exchange, @Nullable String hostname, Decision.@Nullable Forward sent) {
         AppRef app = sent != null ? sent.route().app() : hostname == null ? null : apps.apply(hostname);
         add(json -> {
-            writeAnswer(json, exchange.peer(), exchange.tally());
+            writeAnswer(json, exchange.tally());
             Field.DURATION_US.write(json, (System.nanoTime() - exchange.receivedAt()) / 1000);
             if (app != null) {
                 Field.APP.write(json, app.name());
                 Field.APP_ID.write(json, app.id().text());
             }
             Field.BOX.write(json, sent == null ? null : sent.owner().box());
-            writeRequest(json, exchange.request());
+            writeRequest(json, exchange, hostname);
         });
     }
 
     void addRejected(InetSocketAddress peer, Tally answer) {
-        add(json -> writeAnswer(json, peer, answer));
+        add(json -> {
+            writeAnswer(json, answer);
+            Field.CLIENT.write(json, NetUtil.toAddressString(peer.getAddress()));
+        });
     }
 
     private void add(JsonLines.Line line) {
@@ -148,10 +150,9 @@ public final class AccessLog {
         }
     }
 
-    private void writeAnswer(JsonGenerator json, InetSocketAddress peer, Tally tally) throws IOException {
+    private void writeAnswer(JsonGenerator json, Tally tally) throws IOException {
         Field.TIME.write(json, JsonLines.time(clock.millis()));
         Field.EDGE.write(json, edge);
-        Field.CLIENT.write(json, NetUtil.toAddressString(peer.getAddress()));
         Field.STATUS.write(json, tally.status());
         Field.REFUSED.write(json, tally.refusal());
         Field.COMPLETE.write(json, tally.isComplete());
@@ -159,12 +160,20 @@ public final class AccessLog {
         Field.BYTES_OUT.write(json, tally.bytesOut());
     }
 
-    private static void writeRequest(JsonGenerator json, HttpRequest head) throws IOException {
+    private static void writeRequest(JsonGenerator json, Exchange exchange, @Nullable String hostname)
+            throws IOException {
+        HttpRequest head = exchange.request();
         HttpHeaders headers = head.headers();
+        if (hostname == null) {
+            Field.CLIENT.write(json, NetUtil.toAddressString(exchange.peer().getAddress()));
+            Field.HOST.writeSent(json, headers.get(HttpHeaderNames.HOST));
+        } else {
+            // As the app is told: what trusted proxies have said, and then the peer.
+            Field.CLIENT.writeSent(json, headers.get(TrustedProxies.FOR));
+            Field.HOST.write(json, hostname);
+        }
         Field.METHOD.write(json, head.method().name());
-        Field.HOST.writeSent(json, headers.get(HttpHeaderNames.HOST));
         Field.PATH.writeSent(json, head.uri());
-        Field.FORWARDED_FOR.writeSent(json, headers.get(TrustedProxies.FOR));
         Field.REFERER.writeSent(json, headers.get(HttpHeaderNames.REFERER));
         Field.USER_AGENT.writeSent(json, headers.get(HttpHeaderNames.USER_AGENT));
     }
