@@ -67,7 +67,13 @@ final class Edge implements AutoCloseable {
         this.node = node;
         this.admin = admin;
         var profile = new EdgeProfile(
-                name, pool, identity.fingerprint(), Format.NEWEST, !(disk instanceof EdgeDisk.None), boxAddress);
+                name,
+                pool,
+                identity.fingerprint(),
+                Format.NEWEST,
+                !(disk instanceof EdgeDisk.None),
+                boxAddress,
+                admin.advertised());
         dialer = new EdgePort(identity, new ForBoxPort());
         Context context = node.context();
         control = new ControlPlane(

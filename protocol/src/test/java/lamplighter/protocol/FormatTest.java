@@ -178,7 +178,7 @@ class FormatTest {
 
     @Test
     void aRecordThatStatesItsFormatItselfDoesSoOnce() {
-        var edge = new EdgeProfile("e", "p", "k", 4, true, "e:7000");
+        var edge = new EdgeProfile("e", "p", "k", 4, true, "e:7000", "admin:1");
 
         assertThat(new String(Json.encode(edge), UTF_8)).containsOnlyOnce("format");
         assertThat(Json.decode(Json.encode(edge), EdgeProfile.class)).contains(edge);

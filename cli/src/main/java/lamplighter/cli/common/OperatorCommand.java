@@ -22,7 +22,9 @@ import lamplighter.node.operations.Operator;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.s3.BucketAdmin;
 import lamplighter.s3.Location;
 import lamplighter.s3.StoreConfig;
@@ -129,6 +131,11 @@ public abstract class OperatorCommand implements Callable<Integer> {
                     .apply(new Operator(context, changes, progress()))
                     .thenCompose(result -> changes.tidied().thenApply(_ -> result));
         });
+    }
+
+    protected final EdgeDirectory.Listing edgeDirectory() {
+        return EdgeDirectory.Listing.in(
+                await(context -> Futures.object(context, EdgeDirectory.KEY)).orElse(null));
     }
 
     protected final synchronized ProgressBar progress() {

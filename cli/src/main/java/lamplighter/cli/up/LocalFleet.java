@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.node.secrets.SecretKeys;
@@ -114,6 +115,9 @@ final class LocalFleet {
         variables.put("LAMPLIGHTER_ALLOW_V1_FREEZER", "true"); // Its boxes can only be paused together.
         variables.put("LAMPLIGHTER_BUCKET", "s3://lamplighter");
         variables.put("LAMPLIGHTER_ENDPOINT", "http://" + store);
+        variables.put(
+                "LAMPLIGHTER_ADMIN_TOKEN",
+                inheritedOr("LAMPLIGHTER_ADMIN_TOKEN", UUID.randomUUID().toString()));
         processes.export(variables, home.resolve(ENV_FILE));
         processes.start(
                 "store",

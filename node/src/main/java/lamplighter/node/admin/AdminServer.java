@@ -29,6 +29,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,6 +111,18 @@ public final class AdminServer implements AutoCloseable {
 
     public List<Route> routes() {
         return List.copyOf(routes);
+    }
+
+    /** As {@code HOST:PORT}, with the machine's name if it listens on every address. Null if the port is not fixed. */
+    public @Nullable String advertised() {
+        try {
+            String host = address.getAddress().isAnyLocalAddress()
+                    ? Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).getFirst()
+                    : address.getHostString();
+            return address.getPort() == 0 ? null : new HostPort(host, address.getPort()).toString();
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     /** Listens, and says where. */

@@ -290,6 +290,7 @@ public final class ControlPlane {
             refused.complete(Format.tooOld(roster().format(), "--box-listen"));
             return;
         }
+        publisher.formatIs(roster().format());
         if (publisher.isPublished()) {
             sessions.follow(roster());
             demand.passOn(roster());

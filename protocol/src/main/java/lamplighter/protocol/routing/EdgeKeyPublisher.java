@@ -14,9 +14,10 @@ final class EdgeKeyPublisher {
     private static final Duration REPEAT = Duration.ofSeconds(30);
 
     private final Context context;
-    private final EdgeProfile profile;
+    private final EdgeProfile whole;
     private final Runnable firstPublished;
     private final EdgeRegistration registration;
+    private EdgeProfile profile;
     private boolean begun;
     private boolean waiting;
     private Scheduler.Timer next = Scheduler.Timer.NONE;
@@ -26,9 +27,16 @@ final class EdgeKeyPublisher {
 
     EdgeKeyPublisher(Context context, EdgeProfile profile, Runnable firstPublished) {
         this.context = context;
+        whole = profile;
         this.profile = profile;
         registration = new EdgeRegistration(context, profile);
         this.firstPublished = firstPublished;
+    }
+
+    /** Before {@link #begin}, and at each change of the roster. The listing is mended when it is next seen. */
+    void formatIs(int format) {
+        profile = whole.inFormat(format);
+        registration.restate(profile);
     }
 
     /** Idempotent. */

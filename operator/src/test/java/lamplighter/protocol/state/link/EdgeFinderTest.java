@@ -24,7 +24,7 @@ class EdgeFinderTest {
             new EdgeFinder(box, new EdgeDirectory(box, _ -> {}), follower::roster, addresses -> found = addresses);
 
     private void startEdge(String name, String address) {
-        edges.add(new EdgeProfile(name, "p", "key-" + name, Format.NEWEST, false, address));
+        edges.add(new EdgeProfile(name, "p", "key-" + name, Format.NEWEST, false, address, null));
         var published = new CompletableFuture<Boolean>();
         new EdgeRegistration(world.context(name), edges.getLast()).renew(published::complete);
         world.await(published);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param format the newest bucket format that it reads
  * @param keepsData whether it has a {@code --data}
  * @param boxAddress where boxes that dial out reach it
+ * @param admin where commands find its API, as {@code HOST:PORT}
  */
 public record EdgeProfile(
         String name,
@@ -25,9 +26,15 @@ public record EdgeProfile(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean keepsData,
 
-        @Format4 @Nullable String boxAddress) {
+        @Format4 @Nullable String boxAddress,
+        @Format4 @Nullable String admin) {
     public EdgeProfile(String name, String pool, String key) {
-        this(name, pool, key, Format.NEWEST, false, null);
+        this(name, pool, key, Format.NEWEST, false, null, null);
+    }
+
+    /** As a bucket of that format may list it. */
+    public EdgeProfile inFormat(int ofBucket) {
+        return ofBucket >= Format.NEWEST ? this : new EdgeProfile(name, pool, key, format, keepsData, boxAddress, null);
     }
 
     public EdgeProfile {

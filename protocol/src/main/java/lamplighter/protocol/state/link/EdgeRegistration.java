@@ -41,7 +41,7 @@ public final class EdgeRegistration {
                     .formatted(MOST_EDGES, STALE_AFTER.toMinutes() + 1);
 
     private final Context context;
-    private final EdgeProfile edge;
+    private EdgeProfile edge;
 
     /** The keys that had this edge's name before it was first listed. Any other under that name may be its successor's. */
     private final Set<String> predecessors = new HashSet<>();
@@ -52,6 +52,11 @@ public final class EdgeRegistration {
     public EdgeRegistration(Context context, EdgeProfile edge) {
         this.context = context;
         this.edge = edge;
+    }
+
+    /** For the next renewal. It has the same name and key. */
+    public void restate(EdgeProfile changed) {
+        edge = changed;
     }
 
     /**
@@ -83,7 +88,8 @@ public final class EdgeRegistration {
                         .filter(other -> other.name().equals(edge.name()))
                         .forEach(other -> predecessors.add(other.key()));
             }
-            edges.removeIf(other -> predecessors.contains(other.key()));
+            edges.removeIf(other -> predecessors.contains(other.key())
+                    || (other.key().equals(edge.key()) && other.name().equals(edge.name())));
             full = edges.size() >= MOST_EDGES && !dropOneStale(edges, seen, now) && !dropOneNamesake(edges);
             if (full) {
                 return Optional.empty();

@@ -216,7 +216,8 @@ public final class EdgeMachine extends Machine {
                 name() + "#" + (disk == null ? ++keys : keys),
                 Format.NEWEST,
                 disk != null,
-                fleet.boxAddressOf(name()));
+                fleet.boxAddressOf(name()),
+                null);
         links = (member, listener) -> {
             linksOpened++;
             return tampering(
