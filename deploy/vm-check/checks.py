@@ -14,6 +14,9 @@ from pathlib import Path
 DEPLOY = Path("/opt/lamplighter/deploy")
 UNIT = Path("/sys/fs/cgroup/system.slice/lamplighter-box.service")
 OVERRIDE = Path("/etc/systemd/system/lamplighter-box.service.d/check.conf")
+PLAIN_PROCESSES = (
+    "UnsetEnvironment=LAMPLIGHTER_APP_RUNTIME\nEnvironment=LAMPLIGHTER_APP_COMMAND=/usr/local/bin/start-app"
+)
 TIMEOUT_S = 240
 BUCKET = {
     "LAMPLIGHTER_BUCKET": "s3://fleet",
@@ -121,11 +124,11 @@ class Ticker:
         return self.ticks() == before
 
 
-def start_box(override: str = "") -> None:
+def start_box(override: str = "", apps: str = PLAIN_PROCESSES) -> None:
     """Starts the shipped unit afresh, with these lines added to it."""
     sh("systemctl stop lamplighter-box")
     OVERRIDE.parent.mkdir(exist_ok=True)
-    OVERRIDE.write_text(f"[Service]\n{override}\n")
+    OVERRIDE.write_text(f"[Service]\n{apps}\n{override}\n")
     sh("systemctl daemon-reload; systemctl start lamplighter-box")
     in_app("shop.test", "")
 
@@ -159,8 +162,33 @@ def setUpModule() -> None:
     sh("lamplighter hosts add shop.test blog.test; systemctl start lamplighter-edge")
 
 
+class Containers(unittest.TestCase):
+    """The unit and box.env as they are shipped, with only an image added."""
+
+    def test_an_app_is_a_container_that_may_gain_privileges_inside(self) -> None:
+        """It goes with its agent, and comes back with the next."""
+        sh(r"""
+            mkdir -p /srv/image/bin /srv/image/cgi-bin
+            cd /srv/image
+            cp /bin/busybox bin && chroot . /bin/busybox --install /bin
+            printf '#!/bin/sh\necho Content-Type: text/plain\necho\nhead -c $CONTENT_LENGTH | sh\n' >cgi-bin/index.cgi
+            chmod -R a+rx .
+        """)
+        start_box(apps='Environment=LAMPLIGHTER_APP_IMAGE=rootfs:/srv/image "LAMPLIGHTER_IMAGE_COMMAND=httpd -fp 8080"')
+        self.assertEqual(in_app("shop.test", "ls /etc/lamplighter || echo apart"), "apart")
+        self.assertEqual(in_app("shop.test", "grep NoNewPrivs /proc/self/status"), "NoNewPrivs:\t0")
+        in_app("shop.test", "touch /mark")
+        killed = agent()
+        send(signal.SIGKILL, killed)
+        eventually("systemd starts another agent", lambda: agent() not in (0, killed))
+        self.assertEqual(in_app("shop.test", "ls /mark || echo afresh"), "afresh")
+        sh("systemctl stop lamplighter-box")
+        self.assertEqual(sh("systemctl show -P Result lamplighter-box"), "success")
+        eventually("the unit's cgroup is gone", lambda: not UNIT.exists())
+
+
 class ShippedUnit(unittest.TestCase):
-    """The unit as it is shipped."""
+    """The unit as it is shipped, with plain processes."""
 
     @classmethod
     def setUpClass(cls) -> None:

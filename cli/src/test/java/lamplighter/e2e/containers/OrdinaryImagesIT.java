@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What public images do as they start under Docker works here too. */
+/** What public images do as they start under Docker works here too, on a box that is set up as deploy/systemd has it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OrdinaryImagesIT {
     private Cluster cluster;
@@ -29,12 +30,37 @@ class OrdinaryImagesIT {
         Path layout = TestImages.layout();
         cluster = Cluster.start(dir);
         edge = cluster.edge("e");
-        cluster.box("a", "--app-runtime=runc", "--app-image=oci:" + layout + ":root", "--start-timeout=15s");
+        cluster.boxUnder(
+                asItsUnitWould(),
+                "a",
+                shippedKindOfApps(),
+                "--app-image=oci:" + layout + ":root",
+                "--start-timeout=15s");
         cluster.ok("apps", "create", "shell", "command=sh -c 'httpd -f -h /app -p $PORT'", "port=3000");
         cluster.ok("hosts", "add", "shell.example", "--app=shell");
         cluster.ok("hosts", "add", "nginx.example");
         cluster.awaitSettled(1);
         await().atMost(Cluster.PATIENCE).until(() -> in("echo ready"), "ready"::equals);
+    }
+
+    /** Of the unit's restrictions, this is the one that a container inherits. deploy/vm-check runs the unit itself. */
+    private static List<String> asItsUnitWould() throws IOException {
+        return shipped("lamplighter-box.service").contains("NoNewPrivileges=yes")
+                ? List.of("setpriv", "--no-new-privs", "--")
+                : List.of();
+    }
+
+    private static String shippedKindOfApps() throws IOException {
+        List<String> lines = shipped("box.env").stream()
+                .filter(line -> line.startsWith("LAMPLIGHTER_APP_"))
+                .toList();
+        assertThat(lines).singleElement().asString().startsWith("LAMPLIGHTER_APP_RUNTIME=");
+        return lines.getFirst().replace("LAMPLIGHTER_APP_RUNTIME", "--app-runtime");
+    }
+
+    private static List<String> shipped(String file) throws IOException {
+        return Files.readAllLines(
+                Path.of(System.getProperty("lamplighter.launcher")).resolveSibling("../deploy/systemd/" + file));
     }
 
     @AfterAll
