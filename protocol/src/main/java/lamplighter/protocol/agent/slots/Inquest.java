@@ -87,7 +87,7 @@ final class Inquest {
     /** @param run as the last owner stated it */
     void inherits(AppId app, Routed run, boolean isOrphan) {
         endedAt.put(app, isOrphan ? run.age() : run.endedAt());
-        if (isOrphan && stored().chain().showsNoPatternIn(run, ownership.roster())) {
+        if (isOrphan && stored().chain().showsNoPatternIn(run.age(), run.endedAt(), ownership.roster())) {
             travellers.add(app);
             holding.proceed();
         }

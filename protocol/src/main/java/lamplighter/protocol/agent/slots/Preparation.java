@@ -408,7 +408,13 @@ final class Preparation {
                 || roster.isOpenToAll(fetch.binding().slot())
                 || fetch.binding()
                         .suspicion()
-                        .wouldConcern(fetch.app().id(), routed, fetch.inheritance().from, roster, now);
+                        .wouldConcern(
+                                fetch.app().id(),
+                                routed.age(),
+                                routed.endedAt(),
+                                fetch.inheritance().from,
+                                roster,
+                                now);
     }
 
     private void inSpareTurn(Consumer<Job> work) {

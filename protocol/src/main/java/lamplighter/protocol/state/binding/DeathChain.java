@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
-import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
@@ -121,14 +120,12 @@ public record DeathChain(@JsonValue List<Death> deaths) {
      * Any two deaths in a small fleet share some apps. They speak against one only if it had run about as long at both, or the second
      * came promptly. An early run may be a lease older than its age says.
      *
-     * @param run as the last dead owner stated it
+     * @param age how many seconds it had been ready at the last death
+     * @param ageBefore the same at the death before, or 0 if that is not known
      */
-    public boolean showsNoPatternIn(Routed run, Roster roster) {
-        long alike = Math.max(roster.timings().lease().toSeconds(), run.age() / 10);
-        return deaths.size() == 2
-                && run.endedAt() > 0
-                && run.age() > PROMPTLY
-                && Math.abs(run.age() - run.endedAt()) > alike;
+    public boolean showsNoPatternIn(int age, int ageBefore, Roster roster) {
+        long alike = Math.max(roster.timings().lease().toSeconds(), age / 10);
+        return deaths.size() == 2 && ageBefore > 0 && age > PROMPTLY && Math.abs(age - ageBefore) > alike;
     }
 
     public List<String> boxes() {

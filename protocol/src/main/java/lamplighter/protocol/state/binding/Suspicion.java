@@ -18,7 +18,6 @@ import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
-import lamplighter.protocol.state.beat.Routed;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -168,16 +167,16 @@ public record Suspicion(
     /**
      * Whether the app is held back, or would be a suspect if that owner were sealed now for its silence.
      *
-     * @param run as that owner last stated it
+     * @param age and {@code ageBefore} as for {@link DeathChain#showsNoPatternIn}
      */
-    public boolean wouldConcern(AppId app, Routed run, Owner owner, Roster roster, StoreTime now) {
+    public boolean wouldConcern(AppId app, int age, int ageBefore, Owner owner, Roster roster, StoreTime now) {
         Departure gone = requireNonNullElse(
                 roster.departure(owner.incarnation()),
                 new Departure(owner.number(), owner.box(), owner.incarnation(), 0, now, Departure.SILENT, true, null));
         DeathChain longer = chain.reviewed(roster).then(gone);
         return heldBack.containsKey(app)
                 || isOpen(roster, now)
-                || (longer.isBeyondChance(roster) && !longer.showsNoPatternIn(run, roster));
+                || (longer.isBeyondChance(roster) && !longer.showsNoPatternIn(age, ageBefore, roster));
     }
 
     public boolean concerns(AppId app) {
