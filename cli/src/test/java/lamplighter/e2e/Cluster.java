@@ -31,12 +31,13 @@ public final class Cluster implements AutoCloseable {
     static final String BUCKET = "s3://fleet";
 
     private final Path dir;
-    private final String storeAddress = Launcher.freeAddress();
+    private final String storeAddress;
     private final Launcher launcher;
     private final List<Daemon> daemons = new ArrayList<>();
     private Daemon store;
 
-    private Cluster(Path dir, List<String> machine) {
+    private Cluster(String storeAddress, Path dir, List<String> machine) {
+        this.storeAddress = storeAddress;
         this.dir = dir;
         launcher = new Launcher(dir, Map.of("LAMPLIGHTER_BUCKET", BUCKET, "LAMPLIGHTER_ENDPOINT", endpoint()), machine);
     }
@@ -60,8 +61,16 @@ public final class Cluster implements AutoCloseable {
         return opened(dir, List.of(), _ -> {});
     }
 
+    /** A store at that address, with whatever its disk already has. */
+    public static Cluster storeOnlyAt(String address, Path dir) {
+        return opened(new Cluster(address, dir, List.of()), _ -> {});
+    }
+
     private static Cluster opened(Path dir, List<String> machine, Consumer<Cluster> setUp) {
-        var cluster = new Cluster(dir, machine);
+        return opened(new Cluster(Launcher.freeAddress(), dir, machine), setUp);
+    }
+
+    private static Cluster opened(Cluster cluster, Consumer<Cluster> setUp) {
         try {
             cluster.startStore();
             setUp.accept(cluster);

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,12 +84,8 @@ class OldBucketIT {
     }
 
     private static void fill(Cluster cluster, Path objects) throws IOException {
-        try (var storedObjects = cluster.storedObjects();
-                Stream<Path> files = Files.walk(objects)) {
-            storedObjects.createBucket();
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                storedObjects.create(objects.relativize(file).toString(), Files.readAllBytes(file));
-            }
+        try (var storedObjects = cluster.storedObjects()) {
+            storedObjects.createBucketFrom(objects);
         }
     }
 }

@@ -3,7 +3,10 @@ package lamplighter.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -83,6 +86,16 @@ public final class StoredObjects implements AutoCloseable {
 
     public void createBucket() {
         node.bucketAdmin().createIfMissing();
+    }
+
+    /** Each file beneath the folder becomes an object. */
+    public void createBucketFrom(Path folder) throws IOException {
+        createBucket();
+        try (var files = Files.walk(folder)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                create(folder.relativize(file).toString(), Files.readAllBytes(file));
+            }
+        }
     }
 
     @Override
