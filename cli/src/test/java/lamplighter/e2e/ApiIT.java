@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import lamplighter.e2e.apps.Probe;
 import lamplighter.e2e.tools.Tools;
+import lamplighter.protocol.state.app.AppVolume;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,13 +38,13 @@ class ApiIT {
                     "secret-key=" + cluster.ok("secrets", "keygen", key).strip());
             Daemon doomed = cluster.box("a", probe.boxFlags("--secret-key-file=" + key));
             cluster.box("b", probe.boxFlags("--secret-key-file=" + key));
+            cluster.awaitSettled(2);
+            orphanAVolume(cluster);
             Path tokens = Files.writeString(dir.resolve("tokens"), "reader read\npanel apps\noperator fleet\n");
             Daemon edge = cluster.edge("e", "--admin-token-file=" + tokens);
             edge.awaitListening();
             String document = edge.admin("/v1/openapi.json").body();
             Path panel = buildPanel(generator, Files.writeString(dir.resolve("openapi.json"), document));
-            cluster.awaitSettled(2);
-            orphanAVolume(cluster);
 
             String answers = run(
                     Tools.find("node"),
@@ -58,7 +59,10 @@ class ApiIT {
         }
     }
 
-    /** Leaves what the restore of a backup that lacks its app would. */
+    /**
+     * Leaves what the restore of a backup that lacks its app would: a volume, and no note of a deletion. No edge may run yet, since one that
+     * had read the note would sweep the head away as a late write.
+     */
     private static void orphanAVolume(Cluster cluster) {
         cluster.ok("apps", "create", "forgotten", "volume=/data", "pools=later");
         cluster.ok("volumes", "snapshot", "forgotten");
@@ -68,6 +72,7 @@ class ApiIT {
         try (var objects = cluster.storedObjects()) {
             byte[] saved = objects.bytes(head);
             cluster.ok("apps", "delete", "forgotten");
+            objects.tags(AppVolume.DELETIONS).keySet().forEach(objects::delete);
             objects.delete(head);
             objects.create(head, saved);
         }

@@ -1,0 +1,10 @@
+# Tests of 0.7.0 that failed only now and then
+
+[The earlier ones](flaky-tests-0.6.1.md) have a page of their own.
+
+## A sweep took the test's orphan
+
+CI refused dcc51123, which had passed on another machine. `ApiIT` found no orphaned volume, and failed in the same way beside other work.
+
+It made its orphan by deleting an app and putting the volume's head back. But the deletion's note was still there, and an edge sweeps for each note about a minute after it starts. To that sweep the head was a write that had landed late, and it rightly went.
+So the test passed only if it came to the orphan within that minute. It now removes the note too, before any edge runs. What it asserts is unchanged.
