@@ -102,6 +102,21 @@ The one run of 51d5a806 has a p99 within the range of 0f979220, so this shows no
 
 An earlier run at a31524a4, with seed 842981747, gave 12.28, 13.49 and 13.64 s, and rebound all in 11.80 s. No bystander failed, and the machine was saturated for 5 s.
 
+## Level with 0.6.0 again
+
+b00c8daf and dcc51123 then took turns in the same way, each measured by its own drill. No run broke a promise, and every probe came back.
+
+| seconds | 0.6.0 | dcc51123 | 0.6.0 | dcc51123 | 0.6.0 | dcc51123 |
+|---|---|---|---|---|---|---|
+| Seed | 314414756 | 514118517 | 692123381 | 452993345 | 20912193 | 437672757 |
+| Dark p50 | 11.79 | 11.56 | 11.21 | 12.54 | 11.66 | 11.72 |
+| Dark p99 | 12.62 | 12.58 | 12.05 | 13.62 | 12.49 | 12.72 |
+| All rebound | 10.76 | 11.59 | 11.95 | 11.78 | 11.15 | 11.48 |
+| Failed requests, of 60,000 | 774 | 1,028 | 223 | 630 | 538 | 525 |
+| The drill fell behind by | 0.4 | 0.8 | 1.0 | 1.7 | 0.9 | 1.3 |
+
+The medians of the p99 are 0.23 s apart, and the worst pair 1.57 s. On one saturated machine, 0.7.0 undoes 0.6.1's loss and gains nothing over 0.6.0.
+
 ## What went wrong on the way
 
 **The simulator said that change 1 was enough.** But 600 boxes on one machine are short of CPU as soon as a site falls, and a request costs a young agent about 6 ms.

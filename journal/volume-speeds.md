@@ -3,7 +3,7 @@
 **Problem.** The table of targets for volumes had never been measured whole, or beside Litestream. In the container fleet a core filled only about 4 MB of SQLite
 a second, the keeper took 89 MB, and its uploads were in no budget.
 
-All real times here come from 32 cores that other work loaded to between 60 and 230. SQLite alone took about 18 ms of CPU for each MB there. So compare only figures in one row,
+But for [the last section](#on-an-idle-machine), real times here come from 32 cores that other work loaded to between 60 and 230. SQLite alone took about 18 ms of CPU for each MB there. So compare only figures in one row,
 which ran side by side or in turn. `python3 -m bench.volumes` repeats the final ones.
 One run on an idle VM, at 302d67cf, was cut off after 370 s while it still filled the volume of 4 GiB, and its figures were not kept.
 
@@ -67,3 +67,23 @@ Of 89 MB with 15 volumes, 32 were heap, of which 17 were live, and 17 were compi
 
 Nothing was changed. A call that the kernel answers from its cache is within a fraction of a microsecond of a disk's. One that opens a file waits for the keeper, since the kernel asks about every `open` or
 none, and [a writer's must be known](volume-gates.md).
+
+## On an idle machine
+
+One idle 32-core VM ran each part by itself, at dcc51123 or shortly before. Pairs are p50/p99, and a semicolon parts two runs.
+
+| part | result |
+|---|---|
+| A lone write | 56/220; 60/268 ms |
+| 1,000 writes a second | 71/285; 72/311 ms. The busy machine had given 434/2,179. |
+| A cold wake: 10 MiB, 1 GiB, 100,000 files | 205/300, 449/680 and 475/727 ms, with 17, 35 and 31 requests, and 94, 232 and 306 ms of CPU |
+| A warm wake | 5, 8 and 5 ms |
+| Filling | 14 to 15 MiB a second. Making 100,000 files took 42 s, against 6 s on a disk. |
+| Stored over live bytes | 1.90; 1.91 |
+| Open, query and close with a WAL, over a disk's | 10.1, or 5 ms more; 5.8, or 1.8 ms more |
+| The same with a rollback journal | 2.0; 1.9, or 0.13 ms more |
+| Open, read and close a small file | 10.7; 8.8, or 0.08 ms more |
+| Read a file that is open for writing | 100, or 0.10 ms more, in one run |
+
+The wrong guess was that a quiet machine would improve every row. Saves and wakes did improve, but a round trip to the keeper went from about 20 µs to 80 or 100. The likely cause is that each trip wakes two idle cores of a VM, which a busy machine never has. That was not traced.
+A keeper that polled for a moment after each call would avoid it, and was not built: it would burn the one core that a box's apps share.
