@@ -303,7 +303,9 @@ final class App {
                 case HeldVolume.Opening.Unavailable _ -> stateWasRead(new AppTenure.State.Unavailable());
                 case HeldVolume.Opening.Lost(String why) -> {
                     callOffStart();
-                    giveUpAndBar("state-lost", "the bucket has lost a part of its volume: " + why);
+                    String loss = "the bucket has lost a part of its volume: " + why;
+                    tenure.noteFault(loss);
+                    giveUpAndBar("state-lost", loss);
                 }
                 case HeldVolume.Opening.Failed(String why) -> startFailed(() -> outcomes.foundNoVolume(why, began));
             }

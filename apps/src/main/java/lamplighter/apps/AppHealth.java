@@ -131,6 +131,7 @@ final class AppHealth {
         Duration pause = backoff.failed(startedAt, clock.now(), hadListened);
         if (pause.isPositive() || !runHasAnswered) {
             trouble = (hadListened ? "it keeps failing: " : "it does not start: ") + shortened(cause);
+            tenure.noteFault(trouble);
         }
         return pause;
     }
@@ -163,5 +164,6 @@ final class AppHealth {
         backoff.reset();
         failuresInARow = 0;
         trouble = null;
+        tenure.noteFault(null);
     }
 }

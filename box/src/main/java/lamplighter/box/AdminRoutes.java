@@ -52,7 +52,7 @@ final class AdminRoutes {
                 .labelNames("app")
                 .callback(report -> {
                     report.call(0, "");
-                    AppLoad.withOthers(
+                    AppLoad.withInherited(
                                     apps.load(),
                                     box.gate().tenures().stream().flatMap(tenure -> tenure.inheritedFailures()))
                             .stream()

@@ -12,6 +12,7 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.catalog.SlotCounts;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ record FleetView(ControlPlane control) implements Fleet {
     @Override
     public String releaseOf(Member member) {
         return control.releaseOf(member);
+    }
+
+    @Override
+    public FailingApps failingOn(Member member) {
+        return control.failingOn(member);
     }
 
     @Override

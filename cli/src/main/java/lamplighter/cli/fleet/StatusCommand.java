@@ -134,7 +134,10 @@ public final class StatusCommand extends ReportingCommand {
                                         app.load().app(),
                                         app.box().name(),
                                         app.load().trouble())));
-        noteRest(summary, "Failing", status.failingApps().size() - (long) FAILING_SHOWN);
+        noteRest(
+                summary,
+                "Failing",
+                Math.max(0, status.failingApps().size() - FAILING_SHOWN) + status.unnamedFailingApps());
         return status.beating().isEmpty() ? summary.toString() : "%s%n%n%s".formatted(summary, pools(status));
     }
 
@@ -194,7 +197,7 @@ public final class StatusCommand extends ReportingCommand {
     }
 
     private static String darkness(Status status) {
-        long failing = status.failingApps().size() + status.refusedApps().size() + status.unnamedRefusedApps();
+        long failing = status.failingCount();
         if (status.darkHostnames() == 0 && failing > 0) {
             return "all owned, but " + Words.count(failing, "app") + " failing";
         }
@@ -203,7 +206,8 @@ public final class StatusCommand extends ReportingCommand {
                         + (status.movingHostnames() == 0
                                 ? ""
                                 : ", " + Words.number(status.movingHostnames()) + " moving")
-                : (status.unreadSlots() > 0 ? "at least " : "") + Words.number(status.darkHostnames()) + " dark";
+                : (status.unreadSlots() > 0 ? "at least " : "") + Words.number(status.darkHostnames()) + " dark"
+                        + (failing == 0 ? "" : ", and " + Words.count(failing, "app") + " failing");
     }
 
     private static String movement(Status status) {

@@ -53,6 +53,10 @@ class SickAppsAndMovesIT {
             assertThat(cluster.ok("hosts", "list", "--dark")).contains("shop.test");
             assertThat(box.metric("lamplighter_app_failing{app=\"shop.test\"}")).isEqualTo(1);
 
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(edge.admin("/v1/status").body())
+                            .contains("\"failing_count\":1", "it does not start: exited with status 9"));
+
             cluster.box("b", flags);
 
             assertThat(edge.served("shop.test").at("/env/LAMPLIGHTER_BOX").asText())

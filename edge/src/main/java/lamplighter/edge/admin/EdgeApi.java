@@ -36,6 +36,7 @@ public final class EdgeApi implements AutoCloseable {
     private final EdgeProfile edge;
     private final Fleet fleet;
     private final SlotWatch watch;
+    private final FailureWatch failures;
     private final ChangeFeed feed;
     private final ScheduledThreadPoolExecutor views = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("views").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -46,6 +47,7 @@ public final class EdgeApi implements AutoCloseable {
         this.edge = edge;
         this.fleet = fleet;
         watch = new SlotWatch(fleet);
+        failures = new FailureWatch(fleet);
         feed = new ChangeFeed(fleet);
         var queries = new Queries(fleet);
         var calls = new Calls(changes);
@@ -98,7 +100,7 @@ public final class EdgeApi implements AutoCloseable {
     private void status(Exchange exchange) {
         long began = System.nanoTime();
         if (overview == null || began - overviewExpires > 0) {
-            overview = Overview.of(edge, fleet, watch, began);
+            overview = Overview.of(edge, fleet, watch, failures.look(began), began);
             overviewExpires = began + REST * (System.nanoTime() - began);
         }
         exchange.json(200, overview);

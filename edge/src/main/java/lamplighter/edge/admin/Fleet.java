@@ -9,6 +9,7 @@ import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Mapping;
 import lamplighter.protocol.state.catalog.SlotCounts;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public interface Fleet {
     default String releaseOf(Member member) {
         return member.profile().version();
     }
+
+    FailingApps failingOn(Member member);
 
     /** Where requests for the slot go now, or null if it is dark. */
     @Nullable

@@ -25,6 +25,8 @@ record Overview(
         @Nullable String trouble,
         int hostnames,
         @JsonProperty("dark_count") int darkCount,
+        @JsonProperty("failing_count") long failingCount,
+        List<FailureWatch.App> failing,
         List<Box> boxes,
         List<Dark> dark,
         List<Departure> departures,
@@ -55,7 +57,7 @@ record Overview(
         return found;
     }
 
-    static Overview of(EdgeProfile edge, Fleet fleet, SlotWatch watch, long now) {
+    static Overview of(EdgeProfile edge, Fleet fleet, SlotWatch watch, FailureWatch.Failures failures, long now) {
         Roster roster = fleet.roster();
         SlotCounts counts = fleet.counts();
         List<Integer> darkSlots = IntStream.range(0, counts.slots())
@@ -71,6 +73,8 @@ record Overview(
                 fleet.trouble(),
                 Math.toIntExact(counts.hostnames()),
                 darkSlots.stream().mapToInt(counts::hostnamesIn).sum(),
+                failures.count(),
+                failures.longest(),
                 boxes(roster, fleet, watch, counts),
                 dark(fleet, watch, counts, darkSlots, now),
                 roster.departures().reversed().stream()

@@ -4,10 +4,11 @@
 /**
  * @typedef {{box: string, pool: string, state: string, heard: boolean, hostnames: number, address: string, version: string}} Box
  * @typedef {{hostname: string, reason: string, seconds: number}} Dark
+ * @typedef {{app: string, box: string, why: string, seconds: number}} Failing
  * @typedef {{box: string, at: string, cause: string}} Departure
  * @typedef {{hostname: string, others: number, from: string, to: string, generation: number, seconds: number}} Move
  * @typedef {{edge: string, pool: string, epoch: number, trouble: string | null, hostnames: number, dark_count: number,
- *   boxes: Box[], dark: Dark[], departures: Departure[], moves: Move[]}} Status
+ *   failing_count: number, failing: Failing[], boxes: Box[], dark: Dark[], departures: Departure[], moves: Move[]}} Status
  * @typedef {{hostname: string, app: string, box?: string, generation?: number, refused?: string}} Match
  */
 
@@ -104,13 +105,27 @@ function showVerdict(text, bad) {
 /** @param {Status} status */
 function show(status) {
   const dark = status.dark_count;
-  const verdict = dark ? `${count(dark, "hostname is", "hostnames are")} dark` : "Every hostname has a live box";
-  showVerdict(status.trouble ?? verdict, status.trouble !== null || dark > 0);
+  const failing = status.failing_count;
+  const faults = [
+    dark && `${count(dark, "hostname is", "hostnames are")} dark`,
+    failing && `${count(failing, "app is", "apps are")} failing`,
+  ].filter(Boolean);
+  const verdict = faults.join(", and ") || "Every hostname has a live box, and no app is failing";
+  showVerdict(status.trouble ?? verdict, status.trouble !== null || faults.length > 0);
   setText(byId("edge"), `as seen by ${status.edge} in ${status.pool}`);
   setText(byId("total-boxes"), number(status.boxes.length));
   setText(byId("total-hostnames"), number(status.hostnames));
   setText(byId("total-dark"), number(dark));
   byId("total-dark").classList.toggle("bad", dark > 0);
+  setText(byId("total-failing"), number(failing));
+  byId("total-failing").classList.toggle("bad", failing > 0);
+  byId("failing-apps").hidden = failing === 0;
+  const unnamed = failing - status.failing.length;
+  fillTable(
+    "failing",
+    status.failing.map((row) => [row.app, row.box, row.why, span(row.seconds)]),
+    unnamed > 0 ? `And ${number(unnamed)} more: see lamplighter hosts list --dark.` : "",
+  );
   setText(byId("total-epoch"), number(status.epoch));
   showPools(status.boxes);
   const unlisted = dark - status.dark.length;

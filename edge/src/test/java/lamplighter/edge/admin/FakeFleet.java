@@ -25,6 +25,7 @@ import lamplighter.protocol.state.catalog.SlotCounts;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.link.Refusal;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
@@ -46,6 +47,7 @@ final class FakeFleet implements Fleet {
     final Map<String, HostRow> catalog = new ConcurrentSkipListMap<>();
     final Set<String> silent = ConcurrentHashMap.newKeySet();
     final Map<String, Decision> answers = new ConcurrentHashMap<>();
+    final Map<String, FailingApps> failing = new ConcurrentHashMap<>();
     private final int slots;
 
     FakeFleet(int boxes) {
@@ -68,6 +70,11 @@ final class FakeFleet implements Fleet {
         members.remove(dead);
         var at = new StoreTime(Instant.parse("2027-01-05T09:30:00Z").toEpochMilli());
         departures.add(new Departure(dead.number(), dead.box(), dead.incarnation(), 2, at, cause));
+    }
+
+    @Override
+    public FailingApps failingOn(Member member) {
+        return failing.getOrDefault(member.box(), FailingApps.NONE);
     }
 
     @Override

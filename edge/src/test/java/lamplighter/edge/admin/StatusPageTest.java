@@ -18,6 +18,7 @@ import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.routing.Router.Holder;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeProfile;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.roster.Member;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +87,32 @@ class StatusPageTest {
                 .until(ExpectedConditions.textToBePresentInElementLocated(By.id(id), text));
     }
 
+    private static FailingApps failing(int count, String app, String why) {
+        return new FailingApps(count, List.of(new FailingApps.App(app, why, 180_000)));
+    }
+
+    @Test
+    void isRedWhileAnAppFailsThoughItsBoxIsWell() throws Exception {
+        var fleet = new FakeFleet(2);
+        fleet.add("shop.example", "shop", 0);
+        fleet.failing.put("box-0000", failing(1, "shop", "it keeps failing: exited with status 1"));
+        var server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+        try (server;
+                var _ = new EdgeApi(server, new PrometheusRegistry(), new EdgeProfile("e", "p", "key"), fleet, null)) {
+            browser.get("http://127.0.0.1:" + server.start().port());
+            awaitText("verdict", "1 app is failing");
+            assertThat(browser.findElement(By.id("verdict")).getDomAttribute("class"))
+                    .isEqualTo("bad");
+
+            fleet.failing.clear();
+
+            awaitText("verdict", "no app is failing");
+            assertThat(browser.findElement(By.id("verdict")).getDomAttribute("class"))
+                    .isEmpty();
+            assertThat(browser.findElement(By.id("failing-apps")).isDisplayed()).isFalse();
+        }
+    }
+
     @Test
     void followsAFailoverAndKeepsTextAsText() throws Exception {
         var fleet = new FakeFleet(3000);
@@ -123,7 +150,20 @@ class StatusPageTest {
             awaitText("found", "shop-11177.example shop-11177 box-2177 1\nshop-1177.example shop-1177 dark: no-owner");
             new WebDriverWait(browser, Duration.ofSeconds(30))
                     .until(ExpectedConditions.numberOfElementsToBe(By.cssSelector("#found tr"), 2));
+            fleet.failing.put("box-0007", failing(1, "shop-7", "it keeps failing: exited with status 1"));
+            awaitText("verdict", "4 hostnames are dark, and 1 app is failing");
+            fleet.failing.put("box-0008", failing(1, "shop-8", "the bucket has lost a part of its volume: its head"));
+            fleet.failing.put("box-0009", failing(1, "shop-9", "it does not start: no such image"));
+            awaitText("failing", "shop-9 box-0009 it does not start: no such image 3 min");
             Files.write(Path.of("target/status-page.png"), browser.getScreenshotAs(OutputType.BYTES));
+
+            fleet.failing.clear();
+            fleet.members.forEach(
+                    member -> fleet.failing.put(member.box(), failing(400, "on-" + member.box(), MARKUP)));
+            awaitText("total-failing", "1,198,800");
+            awaitText("failing-note", "And 1,198,788 more");
+            awaitText("failing", MARKUP);
+            assertThat(browser.findElements(By.cssSelector("#failing tr"))).hasSize(12);
 
             fleet.kill(5, MARKUP);
             browser.findElement(By.id("search")).sendKeys(MARKUP);

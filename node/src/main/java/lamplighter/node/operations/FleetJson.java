@@ -61,15 +61,18 @@ public final class FleetJson {
         status.edgeAdvice().forEach(json.putArray("edge_advice")::add);
         status.lostApps().forEach(json.putArray("lost_apps")::add);
         var refused = json.putArray("refused_apps");
-        status.refusedApps()
-                .forEach((app, why) -> refused.addObject().put("app", app).put("why", why));
+        status.refusedApps().entrySet().stream()
+                .limit(Status.MOST_NAMED)
+                .forEach(app -> refused.addObject().put("app", app.getKey()).put("why", app.getValue()));
         var failing = json.putArray("failing_apps");
-        status.failingApps()
+        status.failingApps().stream()
+                .limit(Status.MOST_NAMED)
                 .forEach(app -> failing.addObject()
                         .put("app", app.load().app())
                         .put("box", app.box().name())
                         .put("why", app.load().trouble()));
-        return json.put("format", status.roster().format());
+        return json.put("failing_count", status.failingCount())
+                .put("format", status.roster().format());
     }
 
     public static ObjectNode boxes(List<BoxReport> reports, Map<String, Long> hostnames) {

@@ -1,6 +1,7 @@
 package lamplighter.operator.status;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -80,7 +81,7 @@ public record SlotStatus(
     private Optional<AppLoad> troubled(String app) {
         return apps.stream()
                 .filter(load -> load.app().equals(app))
-                .findFirst()
+                .max(Comparator.comparing(load -> load.trouble() != null))
                 .or(() -> apps.stream().filter(AppLoad::standsForTheRest).findAny())
                 .filter(load -> load.trouble() != null);
     }

@@ -1,8 +1,10 @@
 package lamplighter.operator.status;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import lamplighter.operator.Session;
 import lamplighter.operator.recovery.LostApps;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -111,21 +114,41 @@ public record Status(
                 .toList();
     }
 
-    /** Those that their boxes report, unless they are {@link #refusedApps} anyway. */
+    /** Those that their boxes name, each once, unless they are {@link #refusedApps} anyway. Those that have failed for longest come first. */
     public List<Traffic.App> failingApps() {
-        return boxes.stream()
-                .flatMap(box -> box.failingApps().stream().map(load -> new Traffic.App(load, box)))
-                .filter(app -> !refusedApps.containsKey(app.load().app()))
+        var named = new HashSet<>(refusedApps.keySet());
+        return reportedAsFailing()
+                .filter(app ->
+                        !app.load().standsForTheRest() && named.add(app.load().app()))
+                .sorted(Comparator.comparingLong(
+                        app -> -requireNonNullElse(app.load().troubleMillis(), 0L)))
                 .toList();
     }
 
-    /** Whether every app would also answer. */
+    /** Those that their boxes' beats had no room to name. */
+    public long unnamedFailingApps() {
+        return reportedAsFailing()
+                .map(Traffic.App::load)
+                .filter(AppLoad::standsForTheRest)
+                .mapToLong(AppLoad::standsFor)
+                .sum();
+    }
+
+    private Stream<Traffic.App> reportedAsFailing() {
+        return boxes.stream().flatMap(box -> box.failingApps().stream().map(load -> new Traffic.App(load, box)));
+    }
+
+    /** The apps that are failing, refused or lost, named or not. */
+    public long failingCount() {
+        var named = new HashSet<>(refusedApps.keySet());
+        named.addAll(lostApps);
+        failingApps().forEach(app -> named.add(app.load().app()));
+        return named.size() + unnamedFailingApps() + unnamedRefusedApps;
+    }
+
+    /** Whether every app would also answer, unless it is suspended. */
     public boolean allWell() {
-        return allServed()
-                && failingApps().isEmpty()
-                && refusedApps.isEmpty()
-                && unnamedRefusedApps == 0
-                && lostApps.isEmpty();
+        return allServed() && failingCount() == 0;
     }
 
     /** Which deadline the fleet could miss, if it has outgrown its budget, and the budget that would do. */

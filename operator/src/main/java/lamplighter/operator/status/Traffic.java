@@ -33,9 +33,8 @@ public record Traffic(List<BoxReport> boxes) {
     /** Busiest first. */
     public List<App> apps() {
         return boxes.stream()
-                .flatMap(box -> appsOf(box).stream()
-                        .filter(load -> !load.standsForTheRest())
-                        .map(load -> new App(load, box)))
+                .flatMap(box ->
+                        appsOf(box).stream().filter(load -> load.id() != null).map(load -> new App(load, box)))
                 .sorted(Comparator.comparingInt((App app) -> -app.load().perMinute())
                         .thenComparingInt(app -> -app.load().open())
                         .thenComparing(app -> app.load().app()))

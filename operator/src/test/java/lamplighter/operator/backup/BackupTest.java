@@ -358,7 +358,8 @@ class BackupTest {
                 .next("blame")
                 .suspicion(new Suspicion(
                         DeathChain.NONE, List.of(), null, new TreeMap<>(Map.of(app.id(), held)), new TreeMap<>()))
-                .failedStarts(Map.of(app.id(), new FailedStarts(SHOP, List.of("a"), new StoreTime(0), null, null)))
+                .failedStarts(
+                        Map.of(app.id(), new FailedStarts(SHOP, List.of("a"), new StoreTime(0), null, null, null)))
                 .finish();
         world.store(Binding.key(app.slot()), blamed.replacing(null).body());
 

@@ -19,10 +19,12 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Usage;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
@@ -53,6 +55,8 @@ final class EdgeSessions {
 
         String release();
 
+        List<AppLoad> apps();
+
         Collection<Holding> holdings();
 
         @Nullable
@@ -69,6 +73,7 @@ final class EdgeSessions {
 
     private static final double BUSY = 0.75;
     private static final Duration TELL_USE_EVERY = Duration.ofSeconds(10);
+    private static final Duration COUNT_FAILING_EVERY = Duration.ofSeconds(1);
 
     private final Scope scope;
     private final Context context;
@@ -81,6 +86,8 @@ final class EdgeSessions {
     private final CatalogVersion catalog;
     private @Nullable Session heardLast;
     private boolean wasSlow;
+    private FailingApps failing = FailingApps.NONE;
+    private LocalTick failingCountedAt = LocalTick.LONG_AGO;
     private LocalTick toldUntil = LocalTick.LONG_AGO;
 
     EdgeSessions(Scope scope, String incarnation, Source source) {
@@ -177,6 +184,14 @@ final class EdgeSessions {
         Usage usage = source.usage();
         return usage.limits().milliCores() > 0
                 && usage.total().milliCores() > BUSY * usage.limits().milliCores();
+    }
+
+    private FailingApps failing() {
+        if (context.elapsed(failingCountedAt, COUNT_FAILING_EVERY)) {
+            failingCountedAt = context.now();
+            failing = FailingApps.among(source.apps());
+        }
+        return failing;
     }
 
     private int linkedEdges() {
@@ -286,6 +301,7 @@ final class EdgeSessions {
         ToBox.Reach reach = ToBox.Reach.UNKNOWN;
         long hint;
         LocalTick hintAt = context.now();
+        FailingApps toldFailing = FailingApps.NONE;
         Usage toldUse = Usage.NONE;
         LocalTick toldUseAt = LocalTick.LONG_AGO;
         boolean owed;
@@ -374,6 +390,8 @@ final class EdgeSessions {
                     ? Timings.surely(until.since(hintAt)).toMillis()
                     : 0;
             long bucketAge = context.now().since(source.rosterReadAt()).toMillis();
+            FailingApps before = toldFailing;
+            toldFailing = failing();
             link.send(new ToEdge.Word(
                     hint,
                     leaseMillis,
@@ -383,7 +401,8 @@ final class EdgeSessions {
                     bucketAge,
                     context.bucketHealth().rosterReads().mostlyFails(),
                     catalog.newest(),
-                    linkedEdges()));
+                    linkedEdges(),
+                    toldFailing.differsFrom(before) ? toldFailing : null));
             if (reach.works()
                     && context.elapsed(toldUseAt, TELL_USE_EVERY)
                     && !source.usage().equals(toldUse)) {

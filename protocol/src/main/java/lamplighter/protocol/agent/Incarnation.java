@@ -27,6 +27,7 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.KnownFormats;
 import lamplighter.protocol.state.beat.Starts;
@@ -578,6 +579,11 @@ final class Incarnation {
         @Override
         public String release() {
             return profile.version();
+        }
+
+        @Override
+        public List<AppLoad> apps() {
+            return holdings == null ? List.of() : holdings.listedApps();
         }
 
         @Override

@@ -3,6 +3,7 @@ package lamplighter.protocol.routing;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.beat.Usage;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
@@ -86,6 +88,8 @@ final class BoxSession {
     private volatile LocalTick leaseUntil = LocalTick.LONG_AGO;
     private volatile LocalTick lastLeaseEnd = LocalTick.LONG_AGO;
     private volatile ToEdge.Use use = new ToEdge.Use(Usage.NONE, null);
+    private volatile FailingApps failing = FailingApps.NONE;
+    private volatile LocalTick failingToldAt = LocalTick.LONG_AGO;
     private volatile boolean hasAnswered;
     private volatile boolean saidLapsed;
     private volatile long toldCatalog;
@@ -130,6 +134,12 @@ final class BoxSession {
     /** As the box last told. Any thread may ask. */
     ToEdge.Use use() {
         return use;
+    }
+
+    /** Likewise. */
+    FailingApps failing() {
+        FailingApps told = failing;
+        return told.count() == 0 ? told : told.olderBy(context.now().since(failingToldAt));
     }
 
     /** Whether the box answers, and says that it has no lease. Any thread may ask. */
@@ -381,6 +391,10 @@ final class BoxSession {
         }
 
         private void heard(ToEdge.Word word) {
+            if (word.failing() != null || answered == 0) {
+                failingToldAt = context.now();
+                failing = Objects.requireNonNullElse(word.failing(), FailingApps.NONE);
+            }
             LocalTick asked = hintsSent.get(word.hint());
             if (asked == null) {
                 return;

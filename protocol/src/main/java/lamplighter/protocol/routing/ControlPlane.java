@@ -14,6 +14,7 @@ import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.link.EdgeFinder;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.link.EdgeRegistration;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.roster.DamageReport;
@@ -210,6 +211,11 @@ public final class ControlPlane {
         return Optional.ofNullable(sessions.of(member))
                 .map(session -> session.use().release())
                 .orElse(member.profile().version());
+    }
+
+    /** As the member last told. Any thread may ask. */
+    public FailingApps failingOn(Member member) {
+        return Optional.ofNullable(sessions.of(member)).map(BoxSession::failing).orElse(FailingApps.NONE);
     }
 
     /** How many boxes this edge's requests cannot reach. Any thread may ask. */

@@ -148,6 +148,9 @@ public interface AppTenure {
      */
     void cannotStart(long version, Duration took, String why, boolean lacksImage);
 
+    /** Its requests fail by its own fault, as they would on any box. Null says that it has had a fresh start. It is only reported. */
+    default void noteFault(@Nullable String why) {}
+
     /** The box has no room to start the app, which is wanted. Say it again every second while that lasts. */
     void foundNoRoom();
 

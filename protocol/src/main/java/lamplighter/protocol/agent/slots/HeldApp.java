@@ -251,6 +251,16 @@ final class HeldApp implements AppTenure {
         });
     }
 
+    /** An app that is stopped in order to leave has not had a fresh start. */
+    @Override
+    public void noteFault(@Nullable String why) {
+        if (isOpen() && why != null) {
+            holding.faults().note(app, why);
+        } else if (isOpen()) {
+            holding.faults().mended(app.id(), holding.binding());
+        }
+    }
+
     @Override
     public void foundNoRoom() {
         ownership.context().scheduler().execute(() -> {
@@ -264,6 +274,7 @@ final class HeldApp implements AppTenure {
 
     @Override
     public void started(long version) {
+        noteFault(null);
         ownership.context().scheduler().execute(() -> {
             holding.startFailures()
                     .started(

@@ -14,12 +14,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Route;
@@ -85,6 +87,7 @@ public final class Holding implements Tenure {
     private final Handover handover;
 
     private final StartFailures startFailures = new StartFailures();
+    private final Faults faults;
 
     private final Map<AppId, HeldApp> apps = new ConcurrentHashMap<>();
 
@@ -122,6 +125,7 @@ public final class Holding implements Tenure {
 
     Holding(OwnershipContext ownership, Binding binding, ETag tag, long readUnderEpoch) {
         this.ownership = ownership;
+        faults = new Faults(ownership.context());
         this.context = ownership.context();
 
         this.binding = binding;
@@ -308,6 +312,10 @@ public final class Holding implements Tenure {
         return commits;
     }
 
+    Faults faults() {
+        return faults;
+    }
+
     StartFailures startFailures() {
         return startFailures;
     }
@@ -356,7 +364,7 @@ public final class Holding implements Tenure {
     public Stream<AppLoad> inheritedFailures() {
         return Stream.concat(
                 inquest.heldBack(),
-                startFailures.inherited(binding, ownership.follower().storeNow()));
+                faults.inherited(binding, ownership.follower().storeNow()));
     }
 
     /** Reads the binding again, for an order. */
@@ -608,15 +616,16 @@ public final class Holding implements Tenure {
 
     /** @param leaving the apps that leave this box with it */
     private BindingEdit nextVersion(Predicate<AppId> leaving) {
+        StoreTime now = ownership.follower().storeNow();
+        var failed =
+                startFailures.onLeaving(leaving, binding, ownership.self().box(), now, unaskedWakes::lastTimeToStore);
+        if (ownership.roster().format() == Format.NEWEST) {
+            faults.addTo(failed, leaving, now);
+        }
         return definitions
                 .addTo(jobs.addTo(binding.next(context.uniqueId()).suspicion(inquest.next()), leaving), leaving)
                 .byOwner()
-                .failedStarts(startFailures.onLeaving(
-                        leaving,
-                        binding,
-                        ownership.self().box(),
-                        ownership.follower().storeNow(),
-                        unaskedWakes::lastTimeToStore));
+                .failedStarts(failed);
     }
 
     private void store(Binding next, Job job) {

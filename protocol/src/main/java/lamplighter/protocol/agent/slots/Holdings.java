@@ -22,6 +22,7 @@ import lamplighter.protocol.kernel.bucket.BucketHealth;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
@@ -248,6 +249,24 @@ public final class Holdings {
         untold.beatSent(beat);
     }
 
+    /** Those that are worth listing, and those that came here failing. */
+    public List<AppLoad> listedApps() {
+        return AppLoad.withInherited(
+                apps.load().stream().map(this::withBlame).toList(),
+                held.values().stream().flatMap(Holding::inheritedFailures));
+    }
+
+    private AppLoad withBlame(AppLoad load) {
+        Holding holding = held.get(load.slot());
+        AppId id = load.id();
+        return load.trouble() != null
+                        && id != null
+                        && holding != null
+                        && holding.faults().has(id)
+                ? load.asItsOwnFault()
+                : load;
+    }
+
     public Beat.Load load() {
         long digest = held.values().stream()
                 .filter(Holding::awaitsNoRider)
@@ -258,7 +277,7 @@ public final class Holdings {
                 digest,
                 apps.usage(),
                 AppLoad.withOthers(
-                        AppLoad.withOthers(apps.load(), held.values().stream().flatMap(Holding::inheritedFailures)),
+                        listedApps(),
                         takerWaits().flatMap(wait -> wait.apps().stream()).map(AwakeApp::load)),
                 startReport.of(held.values()),
                 held.values().stream()

@@ -64,6 +64,7 @@ final class OrderRunner {
             if (orders.stream().noneMatch(order -> order.evicts(app.app().id()))) {
                 closed.remove(app);
                 holding.startFailures().left(app.app().id());
+                holding.faults().left(app.app().id());
                 holding.forget(app);
             }
         }
@@ -131,6 +132,9 @@ final class OrderRunner {
         if (order instanceof Order.Fencing fencing && !(order instanceof Order.Fence)) {
             fencedNames.forget(fencing.app());
         }
+        if (order instanceof Order.Drop drop) {
+            holding.faults().left(drop.app());
+        }
         switch (order) {
             case Order.HandOver _, Order.Adopt _ -> {}
             case Order.WriteOff _ -> done.run();
@@ -141,17 +145,26 @@ final class OrderRunner {
                         _ -> done.run());
             case Order.Restart(AppId _, String _, Order.Lull(AppId id, boolean urgent)) ->
                 ifHeld(id, done, app -> awaitLull(order, app, urgent, done));
-            case Order.Restart restart ->
+            case Order.Restart restart -> {
+                holding.faults().mended(restart.app(), holding.binding());
                 ifHeld(restart.app(), done, app -> ownership.apps().restart(app, done));
-            case Order.Define define -> holding.definitions().define(define, done);
+            }
+            case Order.Define define -> {
+                holding.faults().mended(define.app(), holding.binding());
+                holding.definitions().define(define, done);
+            }
             case Order.Deploy deploy -> holding.definitions().deploy(deploy, done);
             case Order.Prepare prepare ->
                 ownership.preparation().forOrder(prepare, holding.binding(), failure -> {
                     failure.ifPresent(why -> unprepared.put(order.key(), new Order.Unprepared(prepare.request(), why)));
                     done.run();
                 });
-            case Order.EditVolume(AppId id, String volume, VolumeEdit edit) ->
+            case Order.EditVolume(AppId id, String volume, VolumeEdit edit) -> {
+                if (edit.replaces()) {
+                    holding.faults().mended(id, holding.binding());
+                }
                 ifHeld(id, done, app -> ownership.apps().editVolume(app, volume, edit, done));
+            }
             case Order.Fence fence -> fence(fence, done);
             case Order.Stop stop -> ifHeld(stop.app(), done, app -> evict(app, done));
             case Order.Drop drop ->

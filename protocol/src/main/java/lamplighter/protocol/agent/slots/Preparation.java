@@ -277,10 +277,23 @@ final class Preparation {
                 return false;
             }
             Want reason = isOrphaned(inheritance) ? Want.FAILOVER : Want.VISITOR;
+            if (reason == Want.FAILOVER) {
+                inheritance.awake.forEach(app -> inheritFault(holding, app));
+            }
             inheritance.awake.forEach(app -> wake(holding, app, reason));
             ownership.apps().endNotices(holding.slot(), true);
             return true;
         });
+    }
+
+    /** One that has been asked for here may have answered already. */
+    private static void inheritFault(Holding holding, AppLoad load) {
+        String why = load.trouble();
+        if (why != null && Boolean.TRUE.equals(load.ownFault())) {
+            load.toPrepare()
+                    .filter(app -> holding.held(app.id()) == null)
+                    .ifPresent(app -> holding.faults().inherit(app, why));
+        }
     }
 
     /** Whether a dead box has left this one apps that it has yet to wake. Past the deadline they no longer count. */

@@ -15,7 +15,6 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
-import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.FailedStarts;
@@ -59,23 +58,6 @@ final class StartFailures {
     private List<String> earlier(Binding binding, AppId app, long version) {
         FailedStarts failed = binding.failedStarts().get(app);
         return failed != null && failed.concerns(version) ? earlier(binding, app) : List.of();
-    }
-
-    /** The apps that were sent here a short while ago, until they answer. */
-    Stream<AppLoad> inherited(Binding binding, StoreTime now) {
-        return binding.failedStarts().entrySet().stream()
-                .filter(app -> !recovered.contains(app.getKey()))
-                .filter(app -> now.since(app.getValue().at()).compareTo(AppLoad.FORGOTTEN_AFTER) < 0)
-                .map(app -> new AppLoad(
-                        app.getValue().app(),
-                        app.getKey(),
-                        binding.slot(),
-                        0,
-                        0,
-                        0,
-                        "it did not start on "
-                                + String.join(" and ", app.getValue().boxes()) + ", and has not answered since",
-                        Math.max(0, now.since(app.getValue().at()).toMillis())));
     }
 
     /** A start has failed, perhaps for an outage. Returns whether it would be news. */
@@ -170,7 +152,8 @@ final class StartFailures {
                                 boxes.subList(Math.max(0, boxes.size() - MOST_BOXES_REMEMBERED), boxes.size()),
                                 now,
                                 app.version(),
-                                due.apply(id)));
+                                due.apply(id),
+                                null));
             }
         });
         return all;

@@ -1,13 +1,17 @@
 package lamplighter.protocol.state.beat;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * What a beat says of one app that is awake or in trouble. It is a few seconds old, and never decides who may serve.
  * It is stored as an array, at under half the size of an object, so a new field goes last.
  *
- * @param id null if it only {@linkplain #standsForTheRest stands for the rest}
+ * @param id null if it only {@linkplain #standsForTheRest stands for the rest}, or adds an earlier box's trouble to another entry
  * @param perMinute requests, averaged over about the last minute
  * @param open requests and streams in flight
  * @param lasting those of them that a move would have to cut
@@ -36,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param trouble why its requests fail, or null
  * @param troubleMillis for how long they have failed on this box; null with no trouble
  * @param saved how far its volume has come, if that is open
+ * @param ownFault true if it would have its trouble on any box; otherwise null
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({
@@ -51,7 +56,8 @@ import org.jspecify.annotations.Nullable;
     "routed",
     "trouble",
     "troubleMillis",
-    "saved"
+    "saved",
+    "ownFault"
 })
 public record AppLoad(
         String app,
@@ -66,7 +72,8 @@ public record AppLoad(
         @Nullable Routed routed,
         @Nullable String trouble,
         @Nullable Long troubleMillis,
-        @Nullable VolumeMark saved) {
+        @Nullable VolumeMark saved,
+        @Nullable Boolean ownFault) {
     /** An app that has had no request for this long is no longer reported. */
     public static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(10);
 
@@ -94,6 +101,56 @@ public record AppLoad(
             @Nullable String trouble,
             @Nullable Long troubleMillis) {
         this(app, id, slot, perMinute, open, lasting, Resources.NONE, 0, false, null, trouble, troubleMillis, null);
+    }
+
+    /** Nobody is blamed for its trouble. */
+    public AppLoad(
+            String app,
+            @Nullable AppId id,
+            int slot,
+            int perMinute,
+            int open,
+            int lasting,
+            Resources uses,
+            long startMillis,
+            boolean starting,
+            @Nullable Routed routed,
+            @Nullable String trouble,
+            @Nullable Long troubleMillis,
+            @Nullable VolumeMark saved) {
+        this(
+                app,
+                id,
+                slot,
+                perMinute,
+                open,
+                lasting,
+                uses,
+                startMillis,
+                starting,
+                routed,
+                trouble,
+                troubleMillis,
+                saved,
+                null);
+    }
+
+    public AppLoad asItsOwnFault() {
+        return new AppLoad(
+                app,
+                id,
+                slot,
+                perMinute,
+                open,
+                lasting,
+                uses,
+                startMillis,
+                starting,
+                routed,
+                trouble,
+                troubleMillis,
+                saved,
+                true);
     }
 
     /** Of an app with no volume. */
@@ -156,13 +213,35 @@ public record AppLoad(
                 routed,
                 trouble,
                 troubleMillis,
-                saved);
-        return fields.subList(0, fields.size() - (saved != null ? 0 : troubleMillis != null ? 1 : 2));
+                saved,
+                ownFault);
+        return fields.subList(
+                0, fields.size() - (ownFault != null ? 0 : saved != null ? 1 : troubleMillis != null ? 2 : 3));
     }
 
     /** Whether it only says that the list of apps in trouble is cut. */
     public boolean standsForTheRest() {
         return app.equals(THE_REST);
+    }
+
+    /** How many apps. The number of the rest is the first word of their trouble, in every release. */
+    public long standsFor() {
+        return standsForTheRest() && trouble != null
+                ? requireNonNullElse(Longs.tryParse(trouble.substring(0, Math.max(0, trouble.indexOf(' ')))), 1L)
+                : 1;
+    }
+
+    private static AppLoad theRest(List<AppLoad> left) {
+        long count = left.stream().mapToLong(AppLoad::standsFor).sum();
+        return new AppLoad(
+                THE_REST,
+                null,
+                left.getFirst().slot,
+                0,
+                0,
+                0,
+                count + " more apps are failing, which only the box's log names",
+                null);
     }
 
     /**
@@ -184,17 +263,37 @@ public record AppLoad(
         List<AppLoad> left =
                 troubled.stream().filter(load -> !listed.contains(load)).toList();
         if (!left.isEmpty()) {
-            listed.add(new AppLoad(
-                    THE_REST,
-                    null,
-                    left.getFirst().slot,
-                    0,
-                    0,
-                    0,
-                    left.size() + " more apps are failing, which only the box's log names",
-                    null));
+            listed.add(theRest(left));
         }
         return List.copyOf(listed);
+    }
+
+    /**
+     * Adds the apps that came to this box failing. One that is only starting here has not answered yet, so it gets a second entry.
+     */
+    public static List<AppLoad> withInherited(List<AppLoad> own, Stream<AppLoad> inherited) {
+        Set<String> known = own.stream().map(AppLoad::app).collect(toSet());
+        Set<String> troubled = own.stream()
+                .filter(load -> load.trouble != null)
+                .map(AppLoad::app)
+                .collect(toCollection(HashSet::new));
+        List<AppLoad> news = inherited
+                .filter(load -> troubled.add(load.app))
+                .map(load -> known.contains(load.app)
+                        ? new AppLoad(load.app, null, load.slot, 0, 0, 0, load.trouble, load.troubleMillis)
+                        : load)
+                .toList();
+        List<AppLoad> added = fitting(news, MOST_BYTES_FOR_A_REASON);
+        List<AppLoad> left = Stream.concat(
+                        own.stream().filter(AppLoad::standsForTheRest),
+                        news.stream().skip(added.size()))
+                .toList();
+        return Stream.of(
+                        own.stream().filter(load -> !load.standsForTheRest()),
+                        added.stream(),
+                        left.isEmpty() ? Stream.<AppLoad>empty() : Stream.of(theRest(left)))
+                .flatMap(loads -> loads)
+                .toList();
     }
 
     /** Adds those of the others that are not listed yet, as far as they fit. */
@@ -239,6 +338,7 @@ public record AppLoad(
                 later,
                 trouble,
                 troubleMillis,
-                saved);
+                saved,
+                ownFault);
     }
 }

@@ -40,6 +40,7 @@ public sealed interface ToEdge {
      * @param readsFail whether most of its latest tries to read the roster failed
      * @param catalog the newest version of the catalog that any edge has told it of, or that it has read for one
      * @param edges how many edges are linked to it
+     * @param failing null if that is as the last word on this link said, and from 0.6.1
      */
     record Word(
             long hint,
@@ -50,8 +51,22 @@ public sealed interface ToEdge {
             long bucketAgeMillis,
             boolean readsFail,
             long catalog,
-            int edges)
+            int edges,
+            @Nullable FailingApps failing)
             implements ToEdge {
+        public Word(
+                long hint,
+                long leaseMillis,
+                long epoch,
+                List<Held> held,
+                List<Integer> dropped,
+                long bucketAgeMillis,
+                boolean readsFail,
+                long catalog,
+                int edges) {
+            this(hint, leaseMillis, epoch, held, dropped, bucketAgeMillis, readsFail, catalog, edges, null);
+        }
+
         public Word {
             Spans.checkMillis(leaseMillis);
             Spans.checkMillis(bucketAgeMillis);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.link.FailingApps;
 import org.junit.jupiter.api.Test;
 
 class AppLoadTest {
@@ -18,7 +19,7 @@ class AppLoadTest {
         assertThat(new String(Json.encode(load), UTF_8))
                 .isEqualTo("[\"shop\",\"aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa\",7,60,2,1,[0,0],0,false,null,null]");
         assertThat(Json.decode(
-                        "[\"shop\",\"aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa\",7,60,2,1,[0,0],0,false,null,null,null,null,{\"new\":1}]"
+                        "[\"shop\",\"aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa\",7,60,2,1,[0,0],0,false,null,null,null,null,null,{\"new\":1}]"
                                 .getBytes(UTF_8),
                         AppLoad.class))
                 .contains(load);
@@ -69,6 +70,22 @@ class AppLoadTest {
         assertThat(listed).map(AppLoad::slot).contains(499, 480, 1);
         assertThat(listed.getLast().trouble()).startsWith((2001 - named) + " more apps are failing");
         assertThat(Json.encode(listed).length).isLessThan(56 << 10);
+    }
+
+    @Test
+    void everyFailingAppIsCountedOnceThoughFewAreNamed() {
+        var id = new AppId("a".repeat(32));
+        List<AppLoad> own = AppLoad.worthListing(IntStream.range(0, 2000)
+                .mapToObj(i -> new AppLoad("own-" + i, id, 7, 0, 0, 0, "it keeps failing", 5L))
+                .toList());
+
+        List<AppLoad> listed = AppLoad.withInherited(
+                own, IntStream.range(0, 3000).mapToObj(i -> new AppLoad("came-" + i, id, 7, 0, 0, 0, "it failed", 9L)));
+
+        assertThat(listed).filteredOn(AppLoad::standsForTheRest).hasSize(1);
+        assertThat(Json.encode(listed).length).isLessThan(104 << 10);
+        assertThat(FailingApps.among(listed).count()).isEqualTo(5000);
+        assertThat(FailingApps.among(listed).named()).hasSize(FailingApps.MOST_NAMED);
     }
 
     private static List<AppLoad> apps(int nameLength) {

@@ -23,6 +23,7 @@ import lamplighter.protocol.routing.HeldRequests;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.routing.Routing;
 import lamplighter.protocol.state.link.EdgeProfile;
+import lamplighter.protocol.state.link.FailingApps;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.Refusal;
@@ -147,6 +148,10 @@ public final class EdgeMachine extends Machine {
     /** What its API would say of the hostname. */
     public Decision lookUp(String hostname) {
         return control.router().peek(hostname);
+    }
+
+    public FailingApps failingOn(Member box) {
+        return control.failingOn(box);
     }
 
     public Roster roster() {
