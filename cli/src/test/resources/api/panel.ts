@@ -46,6 +46,9 @@ async function defineAndDeploy(): Promise<void> {
   await panel.deployApp({ app, requestBody: { "env.A": "3" } });
   await refused(422, panel.deployApp({ app, requestBody: { "env.PROBE_CRASH": "1" } }));
   assert.equal((await reader.getApp({ app })).failedDeploy?.version, 4);
+  const { entries, cursor } = await reader.readLogs({ app, last: 1, version: 4 });
+  assert.deepEqual([entries[0].kind, entries[0].version], ["end", 4]);
+  await reader.readLogs({ app, since: cursor, wait: "100ms" });
   const { definition } = await panel.rollBackApp({ app });
   assert.equal(definition["env.A"], "2");
   await refused(400, panel.setApp({ app, requestBody: definition }));

@@ -47,7 +47,8 @@ public interface AppGuard {
     record Sender(int slot, AppId app) {}
 
     /**
-     * Completes once the chosen can send no more, which must come before any successor may act (rule 24). On the traffic thread.
+     * The box gives the chosen apps up, and their runs are gone. Completes once they can send no more,
+     * which must come before any successor may act (rule 24). On the traffic thread.
      *
      * @param atOnce false to let their data flow until one stop timeout after each run's end
      */

@@ -33,8 +33,13 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.protocol.state.cluster.Profile;
+import lamplighter.protocol.state.link.Link;
+import lamplighter.protocol.state.link.LinkListener;
+import lamplighter.protocol.state.link.ToBox;
+import lamplighter.protocol.state.link.ToEdge;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.runner.guard.OutputLink;
 import lamplighter.transport.BoxPort;
 import lamplighter.transport.call.CallServices;
 import lamplighter.transport.http.Limits;
@@ -78,6 +83,7 @@ public final class Agent implements AutoCloseable {
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final CompletableFuture<Void> portClosed = new CompletableFuture<>();
     private @Nullable AdminServer admin;
+    private volatile @Nullable OutputService output;
     private volatile boolean leaving;
     private volatile @Nullable String illness;
     private volatile boolean guardIsStuck;
@@ -127,7 +133,7 @@ public final class Agent implements AutoCloseable {
                 relay,
                 node.context().scheduler(),
                 (key, verdict) -> made.join().edges().check(key, verdict),
-                link -> made.join().accept(link));
+                link -> overheard(link, made.join().accept(link)));
         calls = port.calls();
         Profile profile = settings.profile(settings.open(port), identity.fingerprint());
         side = SideContext.beside(node.context());
@@ -150,6 +156,16 @@ public final class Agent implements AutoCloseable {
         } else {
             LOG.log(INFO, "box " + settings.name() + " listens for edges on " + profile.address());
         }
+    }
+
+    /** Before it starts, or takes over. */
+    void serveOutput(OutputLink kept) {
+        output = new OutputService(kept, calls, node.context().scheduler());
+    }
+
+    private LinkListener<ToBox> overheard(Link<ToEdge> link, LinkListener<ToBox> session) {
+        OutputService service = output;
+        return service == null ? session : service.follow(link, session);
     }
 
     public void serveAdmin(AdminServer server) throws IOException {

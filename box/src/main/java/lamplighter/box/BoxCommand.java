@@ -83,6 +83,7 @@ public final class BoxCommand implements Callable<Integer> {
         var usage = new UsageMeter(options.usage(), agent.gate(), traffic, agent.node.metrics());
         agent.metrics.countUsageIn(usage);
         Runtime.getRuntime().addShutdownHook(new Thread(usage::flush));
+        agent.serveOutput(guard.output());
         var upgrade = new BoxUpgrade(agent, usage, traffic, guard, launcher);
         var _ = guard.lost().thenRun(agent::halt);
         guard.whenOverrun(agent::reportOverrun);

@@ -133,6 +133,11 @@ public final class Cluster implements AutoCloseable {
         return node(wrapper, "edge", name, flags);
     }
 
+    /** Starts a command that goes on, and returns at once. */
+    public Daemon command(String name, String... arguments) {
+        return daemon(List.of(), name, "", "", arguments);
+    }
+
     /** Runs a command against this cluster's bucket. */
     public Result run(String... arguments) {
         return launcher.run(arguments);

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import lamplighter.edge.admin.EdgeApi;
+import lamplighter.edge.admin.LogCalls;
+import lamplighter.edge.logs.FormerBoxes;
 import lamplighter.edge.proxy.AccessLog;
 import lamplighter.edge.proxy.Proxy;
 import lamplighter.node.HostPort;
@@ -24,6 +26,7 @@ import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeProfile;
 import lamplighter.protocol.state.move.TargetCheck;
 import lamplighter.protocol.state.roster.Member;
+import lamplighter.transport.call.BoxCalls;
 import lamplighter.transport.http.Relay;
 import lamplighter.transport.link.TlsLinks;
 import lamplighter.transport.net.EventLoops;
@@ -76,10 +79,11 @@ final class Edge implements AutoCloseable {
                 admin.advertised());
         dialer = new EdgePort(identity, new ForBoxPort());
         Context context = node.context();
+        var former = new FormerBoxes();
         control = new ControlPlane(
                 context,
                 profile,
-                new TlsLinks(linkLoops, context.scheduler(), identity, dialer),
+                former.overhear(new TlsLinks(linkLoops, context.scheduler(), identity, dialer), this::isInRoster),
                 new Upstreams(),
                 disk);
         context.scheduler().execute(control::preload);
@@ -92,7 +96,8 @@ final class Edge implements AutoCloseable {
         changes = new CatalogChanges(
                 writer, control.catalog(), slot -> context.scheduler().execute(() -> control.tellOwner(slot)));
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
-        api = new EdgeApi(admin, node.metrics(), profile, view, changes);
+        var logs = new LogCalls(view, new BoxOutputs(control, new BoxCalls(dialer, identity)), former);
+        api = new EdgeApi(admin, node.metrics(), profile, view, changes, logs);
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
         meters.gauge("ready", "1 while this edge is fit for traffic.", () -> control.isReady() ? 1 : 0);
         meters.gauge("unreachable_boxes", "Boxes that this edge's requests cannot reach.", control::unreachableBoxes);
@@ -105,6 +110,10 @@ final class Edge implements AutoCloseable {
         PoolMetrics.register(node.metrics(), control::pools);
         meters.gauge("connections", "Open client connections.", relay::connections);
         meters.gauge("box_connections", "Connections for requests to boxes, busy or idle.", relay::upstreamConnections);
+    }
+
+    private boolean isInRoster(String box) {
+        return control.roster().named(box) != null;
     }
 
     private @Nullable AppRef appOf(String hostname) {

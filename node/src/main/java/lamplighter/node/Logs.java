@@ -58,6 +58,26 @@ public final class Logs {
         UnblockedLog.finish();
     }
 
+    /** A line of an app's output. However many come, they take no room from the node's own lines. */
+    public static void appLine(String app, String id, String stream, String text) {
+        Settings now = settings;
+        if (Level.INFO.getSeverity() >= now.level().getSeverity()) {
+            var origin = new LogFormat.Origin(app, id, stream);
+            UnblockedLog.addAppLine(
+                    now.format().line(now.clock().instant(), Level.INFO, origin, "app " + app + ": " + text));
+        }
+    }
+
+    /** The box's word about an app's output. */
+    public static void appWarning(String app, String id, String predicate) {
+        Settings now = settings;
+        if (Level.WARNING.getSeverity() >= now.level().getSeverity()) {
+            var origin = new LogFormat.Origin(app, id, null);
+            UnblockedLog.addAppLine(
+                    now.format().line(now.clock().instant(), Level.WARNING, origin, "app " + app + " " + predicate));
+        }
+    }
+
     static void event(String node, Event event, String message) {
         write(event.level(), node, name(event), message);
     }

@@ -15,17 +15,22 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Stands in for standard error, so that a log that nobody reads cannot hold up a beat, a request or a freeze. When
- * 1,024 lines are waiting, further ones are dropped, and counted in the log once it moves again.
+ * 1,024 of the node's lines are waiting, or 4 MiB of its apps', further ones are dropped, and counted in the log once it moves again.
  */
 public final class UnblockedLog extends OutputStream {
-    private static final byte[] MARK = new byte[0];
+    private static final int APP_BYTES = 4 << 20;
     private static final Duration LAST_WORDS = Duration.ofMillis(500);
     private static final UnblockedLog LOG = over(System.err);
     private static final PrintStream STREAM = new PrintStream(LOG, false, UTF_8);
 
-    private final BlockingQueue<byte[]> lines = new LinkedBlockingQueue<>(1024);
+    private final BlockingQueue<Line> lines = new LinkedBlockingQueue<>();
+    private final Semaphore ownRoom = new Semaphore(1024);
+    private final Semaphore appsRoom = new Semaphore(APP_BYTES);
     private final AtomicLong dropped = new AtomicLong();
     private final Semaphore marksReached = new Semaphore(0);
+
+    /** An empty one is a mark. */
+    private record Line(byte[] bytes, Semaphore room, int cost) {}
 
     private UnblockedLog() {}
 
@@ -48,7 +53,7 @@ public final class UnblockedLog extends OutputStream {
     /** For a node that is ending: gives the waiting lines, if any, a moment to be written. */
     public static void finish() {
         LOG.marksReached.drainPermits();
-        LOG.lines.offer(MARK);
+        LOG.lines.add(new Line(new byte[0], LOG.ownRoom, 0));
         try {
             var _ = LOG.marksReached.tryAcquire(LAST_WORDS.toMillis(), MILLISECONDS);
         } catch (InterruptedException e) {
@@ -59,10 +64,11 @@ public final class UnblockedLog extends OutputStream {
     private void copyTo(PrintStream target) {
         try {
             while (true) {
-                byte[] line = lines.take();
-                target.writeBytes(line);
+                Line line = lines.take();
+                line.room().release(line.cost());
+                target.writeBytes(line.bytes());
                 target.flush();
-                if (line.length == 0) {
+                if (line.bytes().length == 0) {
                     marksReached.release();
                 } else if (lines.isEmpty() && dropped.get() > 0) {
                     System.getLogger("lamplighter.log")
@@ -83,7 +89,20 @@ public final class UnblockedLog extends OutputStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-        if (length > 0 && !lines.offer(Arrays.copyOfRange(bytes, offset, offset + length))) {
+        if (length > 0) {
+            add(new Line(Arrays.copyOfRange(bytes, offset, offset + length), ownRoom, 1));
+        }
+    }
+
+    static void addAppLine(String line) {
+        byte[] bytes = (line + "\n").getBytes(UTF_8);
+        LOG.add(new Line(bytes, LOG.appsRoom, bytes.length));
+    }
+
+    private void add(Line line) {
+        if (line.room().tryAcquire(line.cost())) {
+            lines.add(line);
+        } else {
             dropped.incrementAndGet();
         }
     }

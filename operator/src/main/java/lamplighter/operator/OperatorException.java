@@ -1,7 +1,10 @@
 package lamplighter.operator;
 
 import java.util.List;
+import java.util.Optional;
 import lamplighter.protocol.kernel.calls.Futures;
+import lamplighter.protocol.state.app.AppRef;
+import org.jspecify.annotations.Nullable;
 
 /** Why an operator's action was not done. The message says what happened and what to try. */
 public final class OperatorException extends RuntimeException {
@@ -25,8 +28,15 @@ public final class OperatorException extends RuntimeException {
     /** What stands in the way of one hostname. */
     public record Problem(String hostname, String message) {}
 
+    /** The version that a deploy tried. */
+    public record FailedVersion(AppRef app, long version) {
+        /** How many of its last lines are shown with the failure. */
+        public static final int LINES = 30;
+    }
+
     private final Kind kind;
     private final List<Problem> problems;
+    private @Nullable FailedVersion failed;
 
     public OperatorException(Kind kind, String message) {
         super(message);
@@ -39,6 +49,11 @@ public final class OperatorException extends RuntimeException {
                 + (problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)"));
         this.kind = kind;
         this.problems = List.copyOf(problems);
+    }
+
+    public OperatorException(String message, FailedVersion failed) {
+        this(Kind.FAILED, message);
+        this.failed = failed;
     }
 
     public static OperatorException notFound(String message) {
@@ -64,6 +79,10 @@ public final class OperatorException extends RuntimeException {
 
     public Kind kind() {
         return kind;
+    }
+
+    public Optional<FailedVersion> failedVersion() {
+        return Optional.ofNullable(failed);
     }
 
     /** Empty unless particular hostnames are at fault. */

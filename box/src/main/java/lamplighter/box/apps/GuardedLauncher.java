@@ -216,7 +216,12 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             guard.restore(requireNonNull(inheritedGuard), known.run(), follow(known, Subject.of(tenure), listener));
             return OptionalInt.of(known.run());
         }
-        return start(Subject.of(tenure), listener, run -> stateApi.grant(run.token(), tenure));
+        return start(Subject.of(tenure), listener, run -> letAct(run, tenure));
+    }
+
+    private void letAct(Launched run, RunTenure tenure) {
+        stateApi.grant(run.token(), tenure);
+        guard.output().runs(run.app(), tenure.slot().slot(), tenure.firstGeneration());
     }
 
     @Override
@@ -246,7 +251,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         adoptions.put(run, () -> {
             if (!requireNonNull(early.get(run)).isGivenUp()) {
                 early.remove(run);
-                stateApi.grant(requireNonNull(awake.get(run)).token(), tenure);
+                letAct(requireNonNull(awake.get(run)), tenure);
                 then.run();
             }
         });

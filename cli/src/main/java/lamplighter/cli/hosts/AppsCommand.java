@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             RollbackCommand.class,
             ListAppsCommand.class,
             ShowAppCommand.class,
+            LogsCommand.class,
             TopAppsCommand.class,
             RestartAppCommand.class,
             SuspendAppCommand.class,

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
             "If the new version does not become ready, the old one returns, and this exits 1."
         },
         footer = {DefinitionArguments.KEYS, "%nExample:%n  lamplighter apps deploy shop image=ghcr.io/acme/shop:2"})
-final class DeployCommand extends DefiningCommand {
+final class DeployCommand extends TryingCommand {
     @Parameters(index = "1..*", arity = "0..*", paramLabel = "KEY=VALUE", description = "One of the keys below.")
     private List<String> pairs = new ArrayList<>();
 
@@ -31,6 +31,6 @@ final class DeployCommand extends DefiningCommand {
     @Override
     protected int run() {
         Map<String, String> keys = usable(() -> DefinitionArguments.parse(pairs));
-        return define(definitions -> definitions.deploy(app, keys, timeout), "Deployed %s: version %d is ready.");
+        return tryVersion(definitions -> definitions.deploy(app, keys, timeout), "Deployed %s: version %d is ready.");
     }
 }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
         description =
                 "Deploys the last version of an app that served before its present one, or the one that you name.",
         footer = "%nExample:%n  lamplighter apps rollback shop")
-final class RollbackCommand extends DefiningCommand {
+final class RollbackCommand extends TryingCommand {
     @Option(names = "--to", paramLabel = "VERSION", description = "One of the kept versions that 'apps show' lists.")
     private @Nullable Long to;
 
@@ -25,6 +25,6 @@ final class RollbackCommand extends DefiningCommand {
 
     @Override
     protected int run() {
-        return define(definitions -> definitions.rollback(app, to, timeout), "Rolled %s back, as version %d.");
+        return tryVersion(definitions -> definitions.rollback(app, to, timeout), "Rolled %s back, as version %d.");
     }
 }

@@ -22,13 +22,15 @@ final class Calls {
     private static final int MOST_READS = 64;
 
     private final Changes changes;
+    private final LogCalls logs;
     private final Semaphore changing = new Semaphore(MOST_CHANGES);
     private final Semaphore reading = new Semaphore(MOST_READS);
 
     /** What a command would run. It completes with the answer's body. */
     interface Operation extends Function<Operator, CompletableFuture<?>> {}
 
-    Calls(Changes changes) {
+    Calls(Changes changes, LogCalls logs) {
+        this.logs = logs;
         this.changes = changes;
     }
 
@@ -64,6 +66,9 @@ final class Calls {
                         (body, failure) -> {
                             if (failure == null) {
                                 ConditionHeaders.withTag(exchange, body).json(status, body);
+                            } else if (Futures.cause(failure) instanceof OperatorException refusal
+                                    && refusal.failedVersion().isPresent()) {
+                                logs.reportDeploy(exchange, refusal);
                             } else {
                                 report(exchange, failure);
                             }

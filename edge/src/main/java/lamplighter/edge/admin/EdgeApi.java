@@ -43,15 +43,22 @@ public final class EdgeApi implements AutoCloseable {
     private @Nullable Overview overview;
     private long overviewExpires;
 
-    public EdgeApi(AdminServer server, PrometheusRegistry metrics, EdgeProfile edge, Fleet fleet, Changes changes) {
+    public EdgeApi(
+            AdminServer server,
+            PrometheusRegistry metrics,
+            EdgeProfile edge,
+            Fleet fleet,
+            Changes changes,
+            LogCalls logs) {
         this.edge = edge;
         this.fleet = fleet;
         watch = new SlotWatch(fleet);
         failures = new FailureWatch(fleet);
         feed = new ChangeFeed(fleet);
         var queries = new Queries(fleet);
-        var calls = new Calls(changes);
+        var calls = new Calls(changes, logs);
         var writes = new Writes(fleet, changes, calls);
+        server.get("/v1/apps/*/logs", logs::answer);
         AppCalls.addTo(server, calls);
         VolumeCalls.addTo(server, calls);
         new FleetCalls(fleet).addTo(server, calls);

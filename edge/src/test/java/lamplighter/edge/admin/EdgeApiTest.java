@@ -47,7 +47,7 @@ class EdgeApiTest implements Changes {
     private final List<String> written = new CopyOnWriteArrayList<>();
     private final AdminServer server =
             new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "secret").metrics(metrics);
-    private final EdgeApi api = new EdgeApi(server, metrics, new EdgeProfile("e", "p", "k"), fleet, this);
+    private final EdgeApi api = new EdgeApi(server, metrics, new EdgeProfile("e", "p", "k"), fleet, this, fleet.logs());
     private final String base = "http://" + server.start();
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import lamplighter.edge.logs.FakeBoxes;
+import lamplighter.edge.logs.FormerBoxes;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.Decision;
@@ -168,5 +170,9 @@ final class FakeFleet implements Fleet {
     @Override
     public Iterable<HostRow> rows() {
         return catalog.values();
+    }
+
+    LogCalls logs() {
+        return new LogCalls(this, new FakeBoxes(), new FormerBoxes());
     }
 }

@@ -98,7 +98,13 @@ class StatusPageTest {
         fleet.failing.put("box-0000", failing(1, "shop", "it keeps failing: exited with status 1"));
         var server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
         try (server;
-                var _ = new EdgeApi(server, new PrometheusRegistry(), new EdgeProfile("e", "p", "key"), fleet, null)) {
+                var _ = new EdgeApi(
+                        server,
+                        new PrometheusRegistry(),
+                        new EdgeProfile("e", "p", "key"),
+                        fleet,
+                        null,
+                        fleet.logs())) {
             browser.get("http://127.0.0.1:" + server.start().port());
             awaitText("verdict", "1 app is failing");
             assertThat(browser.findElement(By.id("verdict")).getDomAttribute("class"))
@@ -122,7 +128,7 @@ class StatusPageTest {
         var server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
         var edge = new EdgeProfile("edge-1", "datacenter", "key");
         try (server;
-                var _ = new EdgeApi(server, new PrometheusRegistry(), edge, fleet, null)) {
+                var _ = new EdgeApi(server, new PrometheusRegistry(), edge, fleet, null, fleet.logs())) {
             String origin = "http://127.0.0.1:" + server.start().port();
             browser.get(origin);
             awaitText("verdict", "Every hostname has a live box");

@@ -414,7 +414,13 @@ final class DefinitionChange {
                 : versions.mayRun() || failed.isEmpty() ? finishCreation(versions) : registry.abandon(app);
         return tidied.thenApply(_ -> {
             if (failed.isPresent()) {
-                throw new OperatorException(OperatorException.Kind.FAILED, reportOf(failed.get(), versions));
+                String report = reportOf(failed.get(), versions);
+                throw kind == Kind.DEPLOY || kind == Kind.ROLLBACK
+                        ? new OperatorException(
+                                report,
+                                new OperatorException.FailedVersion(
+                                        app, failed.get().version()))
+                        : new OperatorException(OperatorException.Kind.FAILED, report);
             } else if (kind == Kind.CREATE && outcome.isEmpty()) {
                 throw taken(app.name());
             }

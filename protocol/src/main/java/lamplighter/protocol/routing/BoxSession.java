@@ -360,6 +360,7 @@ final class BoxSession {
                 case ToEdge.Word word -> heard(word);
                 case ToEdge.ForRelay relayed -> listener.relay(BoxSession.this, relayed);
                 case ToEdge.Use told -> use = told;
+                case ToEdge.Left _ -> {} // It concerns only the readers of apps' output.
                 case ToEdge.Ping _ ->
                     link.send(new ToBox.Hint(serial, epoch, List.of(), 0, listener.reachOf(BoxSession.this)));
                 case ToEdge.ForWitness forWitness -> listener.witness(member, forWitness);

@@ -1,5 +1,6 @@
 package lamplighter.protocol.routing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.TestWorld;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.state.link.EdgeDirectory;
@@ -144,5 +146,19 @@ class EdgeLimitTest {
         assertThat(world.takeCalls())
                 .filteredOn(call -> call.kind().equals("put"))
                 .hasSize(3);
+    }
+
+    @Test
+    void anEdgeListsItsAdminAddressOnlyInFormat4AndKeepsItsOnePlace() {
+        var profile = new EdgeProfile("e", "p", "key", Format.NEWEST, false, null, "e:9080");
+        var publisher = new EdgeKeyPublisher(world.context("e"), profile, () -> {});
+        publisher.formatIs(3);
+        publisher.begin();
+        world.runUntil(publisher::isPublished);
+        assertThat(new String(world.body(EdgeDirectory.KEY), UTF_8)).doesNotContain("9080");
+
+        publisher.formatIs(4);
+        world.runUntil(() -> new String(world.body(EdgeDirectory.KEY), UTF_8).contains("9080"));
+        assertThat(listedKeys()).containsExactly("key");
     }
 }

@@ -10,10 +10,9 @@ import java.util.Map;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.linux.StopSignal;
+import lamplighter.runner.output.OutputPipes;
 import lamplighter.runner.process.AppLimits;
-import lamplighter.runner.process.AppOutput;
 import lamplighter.runner.process.LateEnvironment;
-import lamplighter.runner.process.Pipe;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.LiveRun;
 import lamplighter.runner.run.Run;
@@ -87,15 +86,16 @@ public record Command(String program, @Nullable AppUser user) implements RunKind
         if (user != null) {
             tools.addAll(IN_A_USABLE_FOLDER);
         }
-        try (Pipe output = AppOutput.open(run.app())) {
+        try (var output = new OutputPipes()) {
+            live.output().read(output);
             live.endWith(NEW_GROUPS
                     .get()
                     .spawn(
                             live.enclosure(),
                             LateEnvironment.command(tools, variables, program)
                                     .redirectInput(new File("/dev/null"))
-                                    .redirectOutput(logsOutput ? output.redirect() : Redirect.DISCARD)
-                                    .redirectError(output.redirect())));
+                                    .redirectOutput(logsOutput ? output.stdout() : Redirect.DISCARD)
+                                    .redirectError(output.stderr())));
         }
     }
 }

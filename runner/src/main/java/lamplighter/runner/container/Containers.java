@@ -171,7 +171,7 @@ final class Containers implements RunKind {
         List<String> folders =
                 live.volume().map(volume -> volume.wanted().folders()).orElse(List.of());
         DiskWork.Work<String> load = () -> {
-            sandbox.load(run.app(), image.files(), spec.limits(), config.of(run, spec, image, folders));
+            sandbox.load(image.files(), spec.limits(), config.of(run, spec, image, folders));
             return "127.0.0.1:" + RuntimeConfig.portOf(run, image) + "@" + sandbox.network();
         };
         live.afterDisk(

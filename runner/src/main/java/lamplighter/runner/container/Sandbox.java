@@ -3,8 +3,6 @@ package lamplighter.runner.container;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.runner.image.Image;
@@ -14,10 +12,11 @@ import lamplighter.runner.linux.Signal;
 import lamplighter.runner.linux.SocketCallFilter;
 import lamplighter.runner.network.Router;
 import lamplighter.runner.network.RunLink;
-import lamplighter.runner.process.AppOutput;
-import lamplighter.runner.process.Pipe;
+import lamplighter.runner.output.OutputPipes;
+import lamplighter.runner.output.RunOutput;
 import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
+import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.LiveRun;
 import lamplighter.runner.run.Reach;
@@ -43,7 +42,7 @@ final class Sandbox {
     /** That of its link, until a run has it. */
     final Reach reach;
 
-    private final AtomicReference<String> app = new AtomicReference<>("sandbox");
+    private final OutputPipes output;
     private final Enclosure enclosure;
     private final IdRange ids;
     private final Process process;
@@ -52,7 +51,6 @@ final class Sandbox {
     private final Bundle bundle;
     private final RunLink link;
     private List<ProcessHandle> inits = List.of();
-    private volatile CompletableFuture<Boolean> released = CompletableFuture.completedFuture(true);
 
     /** Blocks, also for as long as the apps are frozen. */
     static Sandbox make(ContainerSettings settings, Enclosures enclosures, Router router, Reach reach)
@@ -62,18 +60,27 @@ final class Sandbox {
         try {
             Enclosure enclosure = enclosures.open("container");
             undo = () -> Discard.enclosure(enclosure, ids::close);
-            return new Sandbox(settings, enclosure, ids, router, reach);
+            var output = new OutputPipes();
+            undo = () -> discard(output, enclosure, ids);
+            return new Sandbox(settings, enclosure, ids, output, router, reach);
         } catch (IOException | RuntimeException e) {
             undo.run();
             throw e;
         }
     }
 
-    private Sandbox(ContainerSettings settings, Enclosure enclosure, IdRange ids, Router router, Reach reach)
+    private Sandbox(
+            ContainerSettings settings,
+            Enclosure enclosure,
+            IdRange ids,
+            OutputPipes output,
+            Router router,
+            Reach reach)
             throws IOException {
         this.reach = reach;
         this.enclosure = enclosure;
         this.ids = ids;
+        this.output = output;
         var command = List.of(
                 settings.runtime(),
                 "--root",
@@ -82,15 +89,17 @@ final class Sandbox {
                 "--bundle",
                 Bundle.FOLDER.toString(),
                 enclosure.name());
-        try (Pipe output = AppOutput.open(app::get, () -> released.join())) {
-            ProcessBuilder builder = UserNamespace.builder(NAMESPACES, command).redirectError(output.redirect());
+        try (output) {
+            ProcessBuilder builder = UserNamespace.builder(NAMESPACES, command)
+                    .redirectOutput(output.stdout())
+                    .redirectError(output.stderr());
             // The runtime's threads count against the app's limits.
             builder.environment().put("GOMAXPROCS", "1");
             SocketCallFilter.install();
             enclosure.hurry();
             process = enclosure.spawn(UserNamespace.maker(), builder);
         }
-        UserNamespace.enter(process, ids);
+        UserNamespace.enter(process, ids, output::skipByte);
         runtime = enclosure.processes().stream()
                 .filter(pid -> pid != process.pid())
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
@@ -115,13 +124,16 @@ final class Sandbox {
         live.endWith(process);
         live.carriedBy(this::carriers);
         live.whenGone(ids::close);
-        released = live.released();
         live.networkIs(link, then);
+        try {
+            live.output().read(output);
+        } catch (IOException e) {
+            live.ended(Ending.notStarted(e.getMessage()));
+        }
     }
 
     /** Blocks, since it mounts the image. */
-    void load(String name, Layers image, Limits limits, byte[] config) throws IOException {
-        app.set(name);
+    void load(Layers image, Limits limits, byte[] config) throws IOException {
         enclosure.limit(limits);
         // Files count as memory. With half, a full layer fails a write and does not kill the app.
         bundle.complete(image, limits.memoryBytes() / 2, config);
@@ -178,6 +190,15 @@ final class Sandbox {
     /** For one that no run has taken. */
     void discard() {
         link.discard();
+        discard(output, enclosure, ids);
+    }
+
+    private static void discard(OutputPipes output, Enclosure enclosure, IdRange ids) {
+        try {
+            new RunOutput("sandbox").read(output);
+        } catch (IOException _) {
+            // The pipes are closed all the same.
+        }
         Discard.enclosure(enclosure, ids::close);
     }
 }

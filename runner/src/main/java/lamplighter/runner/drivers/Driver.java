@@ -10,10 +10,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.runner.output.OutputPipes;
 import lamplighter.runner.process.AppLimits;
-import lamplighter.runner.process.AppOutput;
 import lamplighter.runner.process.LateEnvironment;
-import lamplighter.runner.process.Pipe;
 import lamplighter.runner.run.Enclosure;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
@@ -63,8 +62,9 @@ public final class Driver implements RunKind {
         // A runtime makes a cgroup anew if it is missing, and that one would not be frozen.
         live.enclosure().expectLatecomers(LATE_START);
         var firstLine = new CompletableFuture<String>();
-        try (Pipe output = AppOutput.open(live.run().app(), firstLine::complete)) {
-            Process call = call("start", live, output.redirect());
+        try (var output = new OutputPipes()) {
+            live.output().read(output, firstLine::complete);
+            Process call = call("start", live, output.stdout(), output.stderr());
             var _ = call.onExit()
                     .thenCompose(_ -> call.exitValue() == 0 ? firstLine : CompletableFuture.completedFuture(""))
                     .thenAccept(address -> thread.execute(() -> startEnded(live, call.exitValue(), address.strip())));
@@ -109,8 +109,9 @@ public final class Driver implements RunKind {
 
     /** What is left when the call returns is killed. */
     private void stop(LiveRun live, Ending ending) {
-        try {
-            var _ = call("stop", live, Redirect.DISCARD)
+        try (var output = new OutputPipes()) {
+            live.output().read(output);
+            var _ = call("stop", live, Redirect.DISCARD, output.stderr())
                     .onExit()
                     .thenRun(() -> thread.execute(() -> live.ended(ending)));
         } catch (IOException e) {
@@ -118,7 +119,7 @@ public final class Driver implements RunKind {
         }
     }
 
-    private Process call(String verb, LiveRun live, Redirect output) throws IOException {
+    private Process call(String verb, LiveRun live, Redirect output, Redirect errors) throws IOException {
         Enclosure enclosure = live.enclosure();
         Map<String, String> environment = new HashMap<>(live.run().environment());
         Map<String, String> own = live.run().ownVariables();
@@ -128,11 +129,9 @@ public final class Driver implements RunKind {
         if (enclosure.members() instanceof Members.OfCgroup cgroup) {
             environment.put("LAMPLIGHTER_CGROUP", cgroup.folder());
         }
-        try (Pipe errors = AppOutput.open(live.run().app())) {
-            return enclosure.spawn(LateEnvironment.command(AppLimits.commandLine(), environment, program, verb)
-                    .redirectInput(new File("/dev/null"))
-                    .redirectOutput(output)
-                    .redirectError(errors.redirect()));
-        }
+        return enclosure.spawn(LateEnvironment.command(AppLimits.commandLine(), environment, program, verb)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(output)
+                .redirectError(errors));
     }
 }

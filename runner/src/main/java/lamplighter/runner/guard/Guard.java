@@ -19,6 +19,7 @@ import lamplighter.protocol.agent.lease.OwnSeal;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.link.OutputQuery;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.cgroups.OwnCgroup;
@@ -27,6 +28,8 @@ import lamplighter.runner.linux.KillTimer;
 import lamplighter.runner.linux.Orphans;
 import lamplighter.runner.linux.Priority;
 import lamplighter.runner.linux.Secrets;
+import lamplighter.runner.output.KeptOutput;
+import lamplighter.runner.output.OutputReaders;
 import lamplighter.runner.plain.PlainEnclosures;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Pulse;
@@ -57,6 +60,8 @@ final class Guard {
     private final MessagePipe<ToAgent> agent;
     private final Scheduler runsThread = new ProtocolThread("runs");
     private final Pulse pulse = new Pulse(runsThread);
+    private final KeptOutput output = new KeptOutput();
+    private final OutputReaders readers = new OutputReaders(output, new ProtocolThread("readers"));
     private final List<String> keeperArguments;
     private @Nullable Volumes volumes;
     private @Nullable Fence fence;
@@ -124,6 +129,9 @@ final class Guard {
                     withVolumes(all -> all.follow(move.to()));
                 }
             }
+            case ToGuard.ReadOutput(String question, OutputQuery query) ->
+                readers.read(query, page -> agent.send(new ToAgent.Output(question, page)));
+            case ToGuard.Left left -> runsThread.execute(() -> left.apps().forEach(output::left));
             case ToGuard.Ping _ -> agent.send(new ToAgent.Alive(pulse.hasStopped()));
             case ToGuard.Dismiss _ -> {
                 Optional.ofNullable(fence).ifPresent(Fence::dismissed);
@@ -166,7 +174,7 @@ final class Guard {
         volumes = new Volumes(enclosures, arguments, news -> agent.send(new ToAgent.OfKeeper(news)));
         Supplier<Duration> thawedTime = fence::thawedTime;
         runsThread.execute(() -> {
-            runs = new Runs(runner, enclosures, stranded, runsThread, thawedTime, agent::send);
+            runs = new Runs(runner, enclosures, stranded, runsThread, thawedTime, output, agent::send);
             agent.send(new ToAgent.Alive(false));
         });
     }

@@ -73,6 +73,7 @@ public final class GuardLink implements AppGuard {
     private final Map<Integer, Members> members = new HashMap<>();
     private final Senders senders = new Senders();
     private final KeeperLink volumes;
+    private final OutputLink output;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private final CompletableFuture<Boolean> cleanedUp = new CompletableFuture<>();
@@ -109,7 +110,8 @@ public final class GuardLink implements AppGuard {
             int lastRun,
             Map<Integer, SavedRun> runs,
             @Nullable Map<Integer, Sender> senders,
-            KeeperLink.@Nullable Saved volumes) {}
+            KeeperLink.@Nullable Saved volumes,
+            OutputLink.@Nullable Saved output) {}
 
     /** @param questions how many the guard has yet to answer */
     record SavedRun(List<ToAgent> history, int questions) {}
@@ -129,6 +131,7 @@ public final class GuardLink implements AppGuard {
                 order -> guard().send(new ToGuard.ForKeeper(order)),
                 scheduler,
                 data);
+        output = new OutputLink(order -> guard().send(order), () -> newestFormat() >= Format.NEWEST, scheduler);
         var _ = lost.thenRun(() -> scheduler.after(TO_CLEAN_UP, () -> cleanedUp.complete(false)));
         if (runner != null) {
             Orphans.adopt(scheduler);
@@ -171,7 +174,7 @@ public final class GuardLink implements AppGuard {
         runs.forEach((run, entry) -> saved.put(
                 run,
                 new SavedRun(List.copyOf(entry.history()), entry.ifUnharmed().size())));
-        return new Saved(guard().save(descriptors), lastRun, saved, senders.all(), volumes.save());
+        return new Saved(guard().save(descriptors), lastRun, saved, senders.all(), volumes.save(), output.save());
     }
 
     /** It neither reads nor writes the pipe before the scheduler's next task. */
@@ -181,6 +184,7 @@ public final class GuardLink implements AppGuard {
         lastRun = saved.lastRun();
         Optional.ofNullable(saved.senders()).ifPresent(all -> all.forEach(senders::add));
         Optional.ofNullable(saved.volumes()).ifPresent(volumes::restore);
+        Optional.ofNullable(saved.output()).ifPresent(output::restore);
         isInherited = true;
         ready.complete(null);
         scheduler.execute(() -> {
@@ -221,6 +225,10 @@ public final class GuardLink implements AppGuard {
     /** Only a guard of format 4 has a keeper. */
     public KeeperLink volumes() {
         return volumes;
+    }
+
+    public OutputLink output() {
+        return output;
     }
 
     public CompletableFuture<Void> ready() {
@@ -356,6 +364,7 @@ public final class GuardLink implements AppGuard {
 
     @Override
     public CompletableFuture<Void> cut(Predicate<Sender> chosen, boolean atOnce) {
+        output.left(chosen);
         return senders.cut(chosen, run -> guard().send(new ToGuard.Cut(run, atOnce)));
     }
 
@@ -488,6 +497,7 @@ public final class GuardLink implements AppGuard {
                     volumes.received(news);
                     renewIfIdle();
                 }
+                case ToAgent.Output answer -> output.received(answer);
                 case ToAgent.Gone(int run, Ending ending) -> gone(run, ending);
             }
         });

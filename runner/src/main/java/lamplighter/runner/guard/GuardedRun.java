@@ -17,10 +17,14 @@ import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.runner.cgroups.Accounts;
 import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.linux.StopSignal;
+import lamplighter.runner.output.KeptOutput;
+import lamplighter.runner.output.RunOutput;
 import lamplighter.runner.run.Connections;
 import lamplighter.runner.run.DiskWork;
 import lamplighter.runner.run.Enclosure;
@@ -73,6 +77,7 @@ final class GuardedRun implements LiveRun {
     private final Scheduler thread;
     private final Consumer<ToAgent> agent;
     private final List<Runnable> cleanUps = new ArrayList<>();
+    private final RunOutput output;
     private final ServerProcess server = new ServerProcess();
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
@@ -100,12 +105,17 @@ final class GuardedRun implements LiveRun {
     private Timer nextLook = Timer.NONE;
     private Timer deadline = Timer.NONE;
 
-    GuardedRun(Run run, Enclosures enclosures, Scheduler thread, Consumer<ToAgent> agent) {
+    GuardedRun(Run run, Enclosures enclosures, Scheduler thread, KeptOutput kept, Consumer<ToAgent> agent) {
         this.run = run;
         reach = run.reach();
         this.enclosures = enclosures;
         this.thread = thread;
         this.agent = agent;
+        var app = new AppRef(new AppId(run.appId()), run.app());
+        CompletableFuture<Boolean> mayAct = reach == Reach.HELD ? released() : CompletableFuture.completedFuture(true);
+        output = run.generation()
+                .map(generation -> kept.ofRun(app, generation, run.spec().version(), mayAct))
+                .orElseGet(() -> kept.ofPreparation(app));
         endReserve = run.urgency() == Urgency.ORPHAN ? enclosures.reserveCpu(run.orphansWeight()) : () -> {};
     }
 
@@ -167,9 +177,14 @@ final class GuardedRun implements LiveRun {
         });
     }
 
-    @Override
-    public CompletableFuture<Boolean> released() {
+    /** Completes with true once it is not {@link Reach#HELD}, or with false if it ends first. */
+    CompletableFuture<Boolean> released() {
         return released;
+    }
+
+    @Override
+    public RunOutput output() {
+        return output;
     }
 
     /** Also while its opening waits for the kernel. */
@@ -512,6 +527,7 @@ final class GuardedRun implements LiveRun {
                 }
                 enclosure.remove();
             }
+            output.end(ending.why());
             agent.accept(new ToAgent.Gone(run.id(), ending));
         } else {
             ended(ending);

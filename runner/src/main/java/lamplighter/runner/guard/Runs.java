@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.commands.Command;
+import lamplighter.runner.output.KeptOutput;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
@@ -30,6 +31,7 @@ final class Runs {
     private final @Nullable StrandedSockets sockets;
     private final Scheduler thread;
     private final Supplier<Duration> thawedTime;
+    private final KeptOutput output;
     private final Consumer<ToAgent> agent;
     private final RunKind kind;
     private final EndedRuns ended;
@@ -46,12 +48,14 @@ final class Runs {
             @Nullable StrandedSockets sockets,
             Scheduler thread,
             Supplier<Duration> thawedTime,
+            KeptOutput output,
             Consumer<ToAgent> agent) {
         this.settings = settings;
         this.enclosures = enclosures;
         this.sockets = sockets;
         this.thread = thread;
         this.thawedTime = thawedTime;
+        this.output = output;
         this.agent = agent;
         ended = new EndedRuns(thread, agent);
         kind = settings.kind().create(enclosures, thread);
@@ -221,7 +225,7 @@ final class Runs {
     }
 
     private GuardedRun add(Run run) {
-        var live = new GuardedRun(run, enclosures, thread, this::report);
+        var live = new GuardedRun(run, enclosures, thread, output, this::report);
         runs.put(run.id(), live);
         live.whenGone(() -> live.connections(sockets).ifPresent(left -> ended.add(run, left, stopTimeoutOf(run))));
         return live;

@@ -3,6 +3,7 @@ package lamplighter.runner.guard;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.keeper.FromKeeper;
+import lamplighter.protocol.state.link.OutputPage;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.Members;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public sealed interface ToAgent {
 
     /** Follows {@link StillSending}: all has been delivered, or dropped. */
     record Silent(int run) implements ToAgent {}
+
+    record Output(String question, OutputPage page) implements ToAgent {}
 
     record OfKeeper(FromKeeper news) implements ToAgent {}
 

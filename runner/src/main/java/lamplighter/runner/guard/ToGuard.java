@@ -3,6 +3,8 @@ package lamplighter.runner.guard;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.keeper.ToKeeper;
+import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.link.OutputQuery;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;
 import lamplighter.runner.run.Reach;
@@ -62,6 +64,12 @@ public sealed interface ToGuard {
 
     /** The cluster has moved, and the old bucket may be gone by the time that a seal is due. */
     record Moved(BucketMove move) implements ToGuard {}
+
+    /** Answered by {@link ToAgent.Output}. A guard of 0.6.1 knows neither this nor {@link Left}. */
+    record ReadOutput(String question, OutputQuery query) implements ToGuard {}
+
+    /** The box has given these apps up. */
+    record Left(List<AppId> apps) implements ToGuard {}
 
     record Ping() implements ToGuard {}
 

@@ -1,8 +1,6 @@
 package lamplighter.runner.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayOutputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.runner.linux.Linux;
 import lamplighter.runner.linux.ProcessStat;
 
 /** Runs one of the operator's short-lived programs, such as a driver or a health check, within a time limit. */
@@ -44,17 +43,22 @@ public final class Program {
 
     private static Redirect openLog() {
         try {
-            return new Pipe(Program::copyToLog).redirect();
+            Pipe pipe = Pipe.open();
+            var output = new FileInputStream(Pipe.path(pipe.readEnd()).toFile());
+            Linux.close(pipe.readEnd());
+            Pipe.startReader(() -> copyToLog(output));
+            return pipe.redirect();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private static void copyToLog(InputStream output) {
-        var line = new ByteArrayOutputStream();
+        var lines = new Lines(line -> System.err.println(line));
+        byte[] bytes = new byte[1024];
         try (output) {
-            while (AppOutput.readLine(output, line)) {
-                System.err.println(line.toString(UTF_8));
+            for (int length = output.read(bytes); length >= 0; length = output.read(bytes)) {
+                lines.takeAll(bytes, 0, length);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

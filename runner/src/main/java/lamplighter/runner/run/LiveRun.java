@@ -3,10 +3,10 @@ package lamplighter.runner.run;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lamplighter.runner.linux.StopSignal;
+import lamplighter.runner.output.RunOutput;
 
 /** A run, as its {@link RunKind} sees it. Only for the kind's thread. */
 public interface LiveRun {
@@ -27,8 +27,8 @@ public interface LiveRun {
     /** Gives the network the run's {@link Reach}, and then goes on unless the run is ending. Its app must not execute before that. */
     void networkIs(OwnNetwork network, Runnable then);
 
-    /** Completes with true once it is not {@link Reach#HELD}, or with false if it ends first. Any thread may wait for it. */
-    CompletableFuture<Boolean> released();
+    /** Takes the pipes of each process that is started for it. */
+    RunOutput output();
 
     /** Empty if it is to have none. */
     Optional<RunVolume> volume();

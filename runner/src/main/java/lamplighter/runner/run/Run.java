@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import lamplighter.protocol.agent.slots.Urgency;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,11 @@ public record Run(
     @Override
     public Reach reach() {
         return requireNonNullElse(reach, Reach.OPEN);
+    }
+
+    /** The app's, as the run began. Empty for a preparation. */
+    public Optional<Long> generation() {
+        return Optional.ofNullable(environment.get("LAMPLIGHTER_GENERATION")).map(Long::valueOf);
     }
 
     /** Those of its app's definition, in order, but for any that Lamplighter sets. They are for the app alone. */

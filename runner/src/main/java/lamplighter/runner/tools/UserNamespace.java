@@ -11,10 +11,8 @@ import java.util.List;
  * its command, and exits if the guard does first.
  */
 public final class UserNamespace {
-    /** Only a process outside can map the ids, so the shell reports and waits before it takes them. */
-    private static final String AWAIT_IDS = "echo && read -r _ && exec \"$@\"";
-
-    private static final String AWAIT_ORDER = "echo && read -r _ && exec \"$@\" >&2";
+    /** Only a process outside can map the ids, so the shell reports and waits before it takes them, and again before its command. */
+    private static final String AWAIT = "echo && read -r _ && exec \"$@\"";
 
     private UserNamespace() {}
 
@@ -29,12 +27,12 @@ public final class UserNamespace {
     public static ProcessBuilder builder(List<String> namespaces, List<String> command) {
         var line = new ArrayList<>(List.of("unshare"));
         line.addAll(namespaces);
-        line.addAll(List.of("sh", "-c", AWAIT_IDS, "sh"));
+        line.addAll(List.of("sh", "-c", AWAIT, "sh"));
         // The first process of a PID namespace ignores some of the kernel's kills, but never the one for its parent's
         // death.
         line.addAll(
                 List.of("setpriv", "--pdeathsig=KILL", "--reuid=0", "--regid=0", "--clear-groups", "--inh-caps=-all"));
-        line.addAll(List.of("sh", "-c", AWAIT_ORDER, "sh"));
+        line.addAll(List.of("sh", "-c", AWAIT, "sh"));
         line.addAll(command);
         return withoutSecrets(line);
     }
@@ -55,14 +53,20 @@ public final class UserNamespace {
         return builder;
     }
 
+    /** Reads a byte of the process's standard output. */
+    public interface Report {
+        /** False if it has ended. */
+        boolean await() throws IOException;
+    }
+
     /** Gives the ids to a process from {@link #builder}, and waits until it has taken them. */
-    public static void enter(Process process, IdRange ids) throws IOException {
-        awaitReport(process);
+    public static void enter(Process process, IdRange ids, Report report) throws IOException {
+        awaitReport(report);
         for (String map : List.of("uid_map", "gid_map")) {
             Files.writeString(Path.of("/proc/" + process.pid(), map), "0 " + ids.first() + " " + IdRange.SIZE);
         }
         proceed(process);
-        awaitReport(process);
+        awaitReport(report);
     }
 
     /** After {@link #enter}, lets it execute its command. */
@@ -71,8 +75,8 @@ public final class UserNamespace {
         process.getOutputStream().flush();
     }
 
-    private static void awaitReport(Process process) throws IOException {
-        if (process.getInputStream().read() < 0) {
+    private static void awaitReport(Report report) throws IOException {
+        if (!report.await()) {
             throw new IOException("namespaces could not be made; the box's log has the reason");
         }
     }

@@ -27,6 +27,7 @@ import lamplighter.runner.cgroups.RunCgroups;
 import lamplighter.runner.commands.Command;
 import lamplighter.runner.linux.Priority;
 import lamplighter.runner.linux.ProcessStat;
+import lamplighter.runner.output.KeptOutput;
 import lamplighter.runner.plain.PlainEnclosures;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
@@ -84,7 +85,7 @@ final class GuardFixture implements AutoCloseable {
         stranded = withCgroups
                 ? StrandedSockets.watch(cgroup.cgroup(), folder, this::isFrozenAtAListing, fence::sendsFreely)
                 : null;
-        runs = new Runs(settings, enclosures, stranded, thread, fence::thawedTime, news -> {
+        runs = new Runs(settings, enclosures, stranded, thread, fence::thawedTime, new KeptOutput(), news -> {
             if (news instanceof ToAgent.Started start) {
                 started.put(start.run(), start);
             } else if (news instanceof ToAgent.Spawned(int run, Members members)) {

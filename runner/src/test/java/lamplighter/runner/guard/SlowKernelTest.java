@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import lamplighter.node.ProtocolThread;
+import lamplighter.runner.output.KeptOutput;
 import lamplighter.runner.plain.PlainEnclosures;
 import lamplighter.runner.run.Connections;
 import lamplighter.runner.run.Ending;
@@ -33,7 +34,7 @@ class SlowKernelTest implements OwnNetwork, Connections {
     private final List<ToAgent> news = new CopyOnWriteArrayList<>();
     private final List<String> steps = new CopyOnWriteArrayList<>();
     private final Run run = new Run(1, "0".repeat(32), "shop", 1, Map.of(), RunSpec.NONE).withReach(Reach.HELD);
-    private final GuardedRun live = new GuardedRun(run, new PlainEnclosures(0), thread, news::add);
+    private final GuardedRun live = new GuardedRun(run, new PlainEnclosures(0), thread, new KeptOutput(), news::add);
 
     @AfterEach
     void close() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToEdge.ForMember.class),
     @JsonSubTypes.Type(ToEdge.Ping.class),
     @JsonSubTypes.Type(ToEdge.Use.class),
+    @JsonSubTypes.Type(ToEdge.Left.class),
     @JsonSubTypes.Type(ToEdge.VouchRequest.class),
     @JsonSubTypes.Type(ToEdge.Revocation.class),
     @JsonSubTypes.Type(ToEdge.BeatLanded.class),
@@ -110,6 +111,9 @@ public sealed interface ToEdge {
 
     /** What the box's apps take of it, for the edge's metrics. The roster has only the release on which it joined. */
     record Use(Usage usage, @Nullable String release) implements ToEdge {}
+
+    /** Apps that ran on the box, and have left it. A new link hears of all that the box remembers. */
+    record Left(List<PastStays.Stay> stays) implements ToEdge {}
 
     /** Asks whether the edge reaches the box. The answer is a {@link ToBox.Hint} with its last serial, which needs no word. */
     record Ping() implements ToEdge {}
