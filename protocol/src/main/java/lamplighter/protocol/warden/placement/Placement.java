@@ -185,12 +185,8 @@ public final class Placement {
                 among.leastAsleep = objection(need, false, among, box);
             }
             Seat seat = among.seats.get(box);
-            int keeper = loads.keeperOfCopy(roster, need.slot());
-            if (turn < needs.size()
-                    && keeper != 0
-                    && keeper != seat.member.number()
-                    && need.cost().shareOf(size) < LARGE) {
-                waiting.add(need); // It would take the place of a slot whose copy that box has.
+            if (turn < needs.size() && isStray(need, seat) && need.cost().shareOf(size) < LARGE) {
+                waiting.add(need); // It would take the place of a slot for which that box is ready.
                 continue;
             }
             seat.add(need.cost());
@@ -201,6 +197,16 @@ public final class Placement {
             }
         }
         return pairs.build().toArray();
+    }
+
+    /** Whether that box lacks the images or the copy of the binding that the slot should find on its heir. */
+    private boolean isStray(Need need, Seat seat) {
+        int keeper = loads.keeperOfCopy(roster, need.slot());
+        return keeper != 0
+                ? keeper != seat.member.number()
+                : need.isAwake()
+                        && loads.hasImages(roster, need.slot())
+                        && loads.standingHeirOf(roster, need.slot()) != seat.member.number();
     }
 
     /** The position of the box among those that the need goes to, or -1 if none is open to it. */
@@ -252,10 +258,13 @@ public final class Placement {
                 : best;
     }
 
-    /** Owners deal their slots by the cost of starts alone, since they do not know the load of other boxes. */
-    private static boolean isTooBusyFor(Need need, Seat standing, Seat other) {
-        return standing.isBusy()
-                && standing.startsEndWith(need.cost()) > other.startsEndWith(need.cost()) + A_FETCH_MILLIS;
+    /**
+     * Owners do not know the load of other boxes, and deal many slots to one heir if the rest refuse them. A queue that every heir has, as
+     * when a site is lost, is no reason to count on the registry.
+     */
+    private boolean isTooBusyFor(Need need, Seat standing, Seat other) {
+        long late = standing.startsEndWith(need.cost()) - A_FETCH_MILLIS;
+        return late > other.startsEndWith(need.cost()) && (standing.isBusy() || late > fairMillis);
     }
 
     private int byLoad(Need need, boolean dark, Shares among, IntPredicate open) {

@@ -90,6 +90,23 @@ class PlacementByCostTest {
         assertThat(fleet.roster.heirNumber(cheap)).isEqualTo(2);
     }
 
+    /** Thirty starts of a second each have eleven cores. */
+    @Test
+    void norDoesOneGetAPileOfThemWhileOthersIdle() {
+        var fleet = new ModelFleet(placed(12, 360));
+        Roster roster = fleet.roster;
+        IntStream.range(0, 360).forEach(slot -> fleet.run(slot, 20, 5).startMillis = 1000);
+        int[] orphans = IntStream.range(0, 360)
+                .filter(slot -> roster.heirNumber(slot) == 1)
+                .toArray();
+        IntStream.of(orphans).forEach(slot -> fleet.standingHeirs.put(slot, 2));
+
+        fleet.change(leaving(roster, List.of(roster.member(1))));
+
+        assertThat(IntStream.of(orphans).filter(slot -> fleet.roster.heirNumber(slot) == 2))
+                .hasSizeBetween(5, 7);
+    }
+
     @Test
     void anOrphanWhoseStandingHeirIsGoneGoesToABoxThatHasLayers() {
         var fleet = new ModelFleet(placed(12, 48));
