@@ -34,6 +34,7 @@ final class Account {
     AppRef app;
 
     private long fromMillis;
+    private long toMillis;
     private long slowestNanos;
     private long memoryPeakBytes;
 
@@ -62,7 +63,12 @@ final class Account {
         memoryPeakBytes = Math.max(memoryPeakBytes, memoryBytes);
     }
 
+    void close(long nowMillis) {
+        toMillis = nowMillis;
+    }
+
     void add(Account later) {
+        toMillis = later.toMillis;
         app = later.app;
         fromMillis = Math.min(fromMillis, later.fromMillis);
         for (int i = 0; i < byStatus.length; i++) {
@@ -92,7 +98,7 @@ final class Account {
     }
 
     /** A figure of zero is left out, since most apps are idle and every record stays on the disk. */
-    void writeRecord(JsonGenerator json, String id, String box, long toMillis) throws IOException {
+    void writeRecord(JsonGenerator json, String id, String box) throws IOException {
         json.writeStringField("id", id);
         json.writeStringField("app_id", app.id().text());
         json.writeStringField("app", app.name());

@@ -18,6 +18,7 @@ import lamplighter.node.Meters;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UsageMeter {
     private static final Duration SAMPLE_GAP = Duration.ofSeconds(1);
-    private static final int SAMPLES_IN_ROUND = 10;
+    private static final Duration ROUND = Duration.ofSeconds(10);
 
     /** So many records are made between two turns of the requests. */
     private static final int RECORDS_AT_ONCE = 32;
@@ -79,7 +80,7 @@ public final class UsageMeter {
         var meters = new Meters(registry, "lamplighter_usage_");
         var dropped = meters.counter("dropped", "Records of usage that were lost, since the disk took none for long.");
         meters.gauge("unwritten", "Apps whose usage waits in memory, since the disk is behind.", () -> unwritten);
-        records = new UsageRecords(settings.folder(), settings.box(), clock, dropped::inc);
+        records = new UsageRecords(settings.folder(), settings.box(), dropped::inc);
     }
 
     /** @param status 0 if the request ended with no reply */
@@ -174,14 +175,16 @@ public final class UsageMeter {
     private void keepTicking() {
         if (!isTicking) {
             isTicking = true;
-            traffic.after(SAMPLE_GAP, () -> tick(1));
+            LocalTick roundEnds = traffic.now().plus(ROUND);
+            traffic.after(SAMPLE_GAP, () -> tick(roundEnds));
         }
     }
 
-    private void tick(int samples) {
+    private void tick(LocalTick roundEnds) {
         runs.values().forEach(this::sample);
-        if (samples < SAMPLES_IN_ROUND) {
-            traffic.after(SAMPLE_GAP, () -> tick(samples + 1));
+        Duration left = roundEnds.leftAt(traffic.now());
+        if (left.isPositive()) {
+            traffic.after(Spans.min(SAMPLE_GAP, left), () -> tick(roundEnds));
             return;
         }
         endRound();
@@ -197,6 +200,8 @@ public final class UsageMeter {
     private void endRound() {
         var round = accounts.values();
         accounts = new HashMap<>();
+        long now = clock.millis();
+        round.forEach(account -> account.close(now));
         series.add(round);
         round.forEach(records::add);
     }

@@ -2,7 +2,6 @@ package lamplighter.box.usage;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -29,13 +28,11 @@ final class UsageRecords {
 
     private final JsonLines lines;
     private final String box;
-    private final InstantSource clock;
     private final Runnable dropped;
     private long written;
 
-    UsageRecords(Path folder, String box, InstantSource clock, Runnable dropped) {
+    UsageRecords(Path folder, String box, Runnable dropped) {
         this.box = box;
-        this.clock = clock;
         this.dropped = dropped;
         var file = new LineFile(new UsageFolder(folder, MOST_BYTES_ON_DISK, writer), true);
         lines = new JsonLines("usage log", MOST_BYTES_WAITING, file);
@@ -58,7 +55,7 @@ final class UsageRecords {
         for (int i = 0; i < records && !unwritten.isEmpty(); i++) {
             Account account = unwritten.firstEntry().getValue();
             String id = writer + "-" + (written + 1);
-            if (!lines.offer(json -> account.writeRecord(json, id, box, clock.millis()))) {
+            if (!lines.offer(json -> account.writeRecord(json, id, box))) {
                 return false;
             }
             written++;

@@ -156,6 +156,19 @@ class UsageMeterTest implements Scheduler {
     }
 
     @Test
+    void lateTimersDoNotLengthenARound() throws IOException {
+        launch();
+        for (int i = 0; i < 6; i++) {
+            pause(5);
+        }
+        meter.gone(run);
+
+        assertThat(records().subList(0, 3))
+                .extracting(record -> record.path("to").asText().substring(17, 19))
+                .containsExactly("10", "20", "30");
+    }
+
+    @Test
     void aRecordHasStatusesTimesAndTheLatestSizeOfTheVolume() throws IOException {
         List.of(0, 101, 200, 204, 404, 500, 999).forEach(status -> meter.answered(SHOP, status, 1_000_000L * status));
         meter.carried(SHOP, 7, 8);
