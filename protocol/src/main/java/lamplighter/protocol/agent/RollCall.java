@@ -77,6 +77,7 @@ final class RollCall {
     /** Until then, the silence of the edges means nothing. */
     private LocalTick quietUntil;
 
+    private LocalTick heardAt = LocalTick.LONG_AGO;
     private boolean inherited;
     private boolean everHeard;
     private boolean calling;
@@ -114,6 +115,7 @@ final class RollCall {
             reaching.add(edge);
         }
         blamed |= reach.blamed();
+        heardAt = context.now();
         if (!calling) {
             // Edges that are only slow keep ending roll calls, which must not each begin with a burst of reads.
             if (!everHeard || context.elapsed(nextRead, CALM)) {
@@ -186,7 +188,10 @@ final class RollCall {
         RetriedReads.object(context, EdgeDirectory.KEY, yielding(), found -> {
             reading = false;
             reports = calling ? ReachReports.in(found, host.roster()) : ReachReports.NONE;
-            judgeAfresh();
+            // After a pause, the reports and what the links held are equally old. An edge that speaks gets to answer the latest ping.
+            if (inherited || context.elapsed(heardAt, QUIET)) {
+                judgeAfresh();
+            }
         });
     }
 
