@@ -68,6 +68,32 @@ So a box that dies while the app is held back takes the blame back, and so does 
 A single death costs no wait and no request. The second of two lone deaths does delay the apps that both boxes had, if an heir has several:
 in the small scenario, the p99 of dark time over all three faults is about 13 s, where each failover takes under 8 s.
 
+## Apps that only travelled along
+
+`bin/container-fleet small` kills three of five boxes at random, 40 s apart, and held an innocent app back in 4 of 6 runs. The first suspect was the commit that moved a turn to the launch.
+It need not be: the reckoning of chance counts only *other* deaths, so with none, any chain is beyond it. Yet in so small a fleet some app is on all three boxes about half of the time.
+The second death also cost such apps their early starts, and a wait for their turns.
+
+| evidence | does it tell them apart? |
+|---|---|
+| How likely it is that some slot meets all the deaths | No. It is as likely in the outside case, with four boxes and 40 apps. |
+| The ages at the last two deaths | No. Deaths at a steady pace make them alike. |
+| **The ages at the first two** | Yes. A harmful version dies at the same age each time, and an app that a request sets off dies promptly on its heir. A traveller was old at the first death, and of any age at the second. |
+
+So an heir's beat says how old each run was at its last box's death (`Routed.endedAt`). If the two ages differ by over a lease and a tenth, and the second is over 10 s, the app is no suspect yet.
+The chain stays in the binding, and a third death makes it one.
+
+| `FellowTravellersTest`, simulated | before | after |
+|---|---|---|
+| An innocent app's box dies twice, 30 s apart | No early start | It starts early |
+| Three times | Held back | Served |
+| A new version kills its box after 20 s: boxes lost | 3 | 3 |
+| An app that has run for long is set off, and then kills after 4 s | 3 | 3 |
+| The same, after 20 s | 3 | **4** |
+| `HarmfulAppTest`: it kills after 90 s, in a shared slot | 4 | 3, since its neighbours no longer share its turn |
+
+The fifth row is the price, and has the very history of the drill. Four such deaths in a row still hold an innocent app back.
+
 ## Left open
 
 - An innocent app is held back for good if its box is killed three times in the same way, twice at the same few seconds after its start; or four times, each during its trial.

@@ -188,7 +188,8 @@ final class RollCall {
         RetriedReads.object(context, EdgeDirectory.KEY, yielding(), found -> {
             reading = false;
             reports = calling ? ReachReports.in(found, host.roster()) : ReachReports.NONE;
-            // After a pause, the reports and what the links held are equally old. An edge that speaks gets to answer the latest ping.
+            // After a pause, the reports and what the links held are equally old. An edge that speaks gets to answer
+            // the latest ping.
             if (inherited || context.elapsed(heardAt, QUIET)) {
                 judgeAfresh();
             }
