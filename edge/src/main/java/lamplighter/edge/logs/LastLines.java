@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads all that the boxes have of an app, and keeps the end. */
 public final class LastLines {
-    /** For an app that writes as fast as it is read. */
+    /** For an app that writes as fast as it is read, and a run that does not end. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private LastLines() {}
@@ -28,8 +28,7 @@ public final class LastLines {
         LocalTick deadline = BootClock.now().plus(PATIENCE);
         LogFollower.Page page = new LogFollower.Page(List.of(), LogCursor.start(app.id()), true);
         boolean isOpen = false;
-        boolean hasWaited = false;
-        while ((page.more() || (isOpen && !hasWaited)) && BootClock.now().isBefore(deadline)) {
+        while ((page.more() || isOpen) && BootClock.now().isBefore(deadline)) {
             Duration wait = page.more() ? Duration.ZERO : OutputQuery.LONGEST_WAIT;
             try {
                 page = follower.read(app, page.cursor(), wait);
@@ -39,7 +38,6 @@ public final class LastLines {
                 }
                 return new LogFollower.Page(List.copyOf(last), page.cursor(), true);
             }
-            hasWaited |= wait.isPositive() && page.entries().isEmpty();
             for (LogEntry entry : page.entries()) {
                 if (version == null || entry.version() == version) {
                     if (version != null && entry.kind().equals(LogEntry.START)) {

@@ -213,6 +213,7 @@ public final class GuardLink implements AppGuard {
      */
     public void retire(IntConsumer asks) {
         guard().pipe().close();
+        output.retire();
         successor = asks;
         runs.forEach((run, entry) -> entry.ifUnharmed().forEach(_ -> asks.accept(run)));
     }

@@ -1,5 +1,6 @@
 package lamplighter.runner.guard;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,11 +25,14 @@ public final class OutputLink {
     /** A guard keeps the lines of about as many. */
     private static final int MOST_REMEMBERED = 4096;
 
+    private static final String RETIRED = "another agent has the guard";
+
     private final Consumer<ToGuard> guard;
     private final BooleanSupplier guardKeepsOutput;
     private final Scheduler scheduler;
     private final Map<String, CompletableFuture<OutputPage>> questions = new HashMap<>();
     private final SequencedMap<AppId, Ran> present = new LinkedHashMap<>();
+    private boolean isRetired;
     private volatile Consumer<List<PastStays.Stay>> onLeaving = _ -> {};
 
     /** Under its own lock. */
@@ -51,7 +55,9 @@ public final class OutputLink {
         // Not a count: the answer to an earlier agent's question would go to another app's reader.
         String id = UUID.randomUUID().toString();
         scheduler.execute(() -> {
-            if (guardKeepsOutput.getAsBoolean()) {
+            if (isRetired) {
+                page.completeExceptionally(new IOException(RETIRED));
+            } else if (guardKeepsOutput.getAsBoolean()) {
                 questions.put(id, page);
                 var _ = page.whenCompleteAsync((_, _) -> questions.remove(id), scheduler);
                 guard.accept(new ToGuard.ReadOutput(id, query));
@@ -102,6 +108,12 @@ public final class OutputLink {
     /** The listener hears of each stay once it is among the {@link #pastStays}. */
     public void whenLeaving(Consumer<List<PastStays.Stay>> listener) {
         onLeaving = listener;
+    }
+
+    /** The guard's answers go to another agent now. Questions fail at once, so that their edges ask that one. */
+    void retire() {
+        isRetired = true;
+        List.copyOf(questions.values()).forEach(page -> page.completeExceptionally(new IOException(RETIRED)));
     }
 
     Saved save() {

@@ -25,7 +25,7 @@ public final class RunOutput {
     private static final System.Logger LOG = System.getLogger("lamplighter.app");
 
     /** A process that has left the run may keep a pipe open for ever. */
-    private static final Duration TO_DRAIN = Duration.ofSeconds(1);
+    private static final Duration TO_DRAIN = Duration.ofSeconds(3);
 
     private static final int LONGEST_CAUSE = 2000;
 
