@@ -1,5 +1,6 @@
 package lamplighter.cli.common;
 
+import com.google.common.base.CharMatcher;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,9 +27,11 @@ public final class Table {
         out.println(this);
     }
 
-    /** A null cell shows as a dash. */
+    /** A null cell shows as a dash. Control characters show as a space, since a cell may hold a customer's text. */
     public Table row(@Nullable Object... cells) {
-        rows.add(Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toArray(String[]::new));
+        rows.add(Arrays.stream(cells)
+                .map(cell -> CharMatcher.javaIsoControl().collapseFrom(Objects.toString(cell, "-"), ' '))
+                .toArray(String[]::new));
         return this;
     }
 

@@ -65,9 +65,7 @@ final class ShowAppCommand extends AppCommand {
                         took == 0 ? "" : " after " + Spans.text(Duration.ofSeconds(Math.ceilDiv(took, 1000))),
                         "try " + job.path("tries").asInt(),
                         left == 0 ? "" : ", with " + left + " left",
-                        job.hasNonNull("cause")
-                                ? ": " + job.path("cause").asText().replaceAll("\\p{Cntrl}+", " ")
-                                : "");
+                        job.hasNonNull("cause") ? ": " + job.path("cause").asText() : "");
     }
 
     private static void addSymptoms(Table table, Symptoms seen) {
@@ -102,7 +100,7 @@ final class ShowAppCommand extends AppCommand {
         table.row(
                 "Version",
                 current.version() + (versions.status() == Versions.Status.UNTRIED ? ", which has not served yet" : ""));
-        AppJson.shown(current).forEach((key, value) -> table.row("  " + key, value.replaceAll("\\p{Cntrl}+", " ")));
+        AppJson.shown(current).forEach((key, value) -> table.row("  " + key, value));
         if (current.digest() != null) {
             table.row("Image digest", current.digest());
         }
