@@ -29,8 +29,8 @@ public final class JsonLines {
     private static final Duration GATHER = Duration.ofMillis(100);
     private static final Duration LAST_LINES = Duration.ofSeconds(2);
 
-    /** Formatting a time costs as much as the rest of a line, and a busy edge has many lines in each millisecond. */
-    private static volatile Time lastTime = new Time(-1, "");
+    /** Formatting a time costs as much as the rest of a line, and a busy edge has many lines in each second. */
+    private static volatile Second lastSecond = new Second(Long.MIN_VALUE, "");
 
     private final LineFile file;
     private final int mostBytesWaiting;
@@ -45,7 +45,8 @@ public final class JsonLines {
         void writeFields(JsonGenerator json) throws IOException;
     }
 
-    private record Time(long epochMillis, String text) {}
+    /** @param text up to its decimal point */
+    private record Second(long number, String text) {}
 
     /** @param mostBytesWaiting for each thread that offers lines, beside those that are being written */
     public JsonLines(String name, int mostBytesWaiting, LineFile file) {
@@ -59,12 +60,15 @@ public final class JsonLines {
 
     /** As in the node's own log. */
     public static String time(long epochMillis) {
-        Time time = lastTime;
-        if (time.epochMillis() != epochMillis) {
-            time = new Time(epochMillis, LogFormat.TIME.format(Instant.ofEpochMilli(epochMillis)));
-            lastTime = time;
+        Second second = lastSecond;
+        long number = Math.floorDiv(epochMillis, 1000);
+        if (second.number() != number) {
+            second = new Second(
+                    number, LogFormat.TIME.format(Instant.ofEpochSecond(number)).replace(".000Z", "."));
+            lastSecond = second;
         }
-        return time.text();
+        int millis = Math.floorMod(epochMillis, 1000);
+        return second.text() + (millis < 10 ? "00" : millis < 100 ? "0" : "") + millis + "Z";
     }
 
     /** False if too much is waiting. */

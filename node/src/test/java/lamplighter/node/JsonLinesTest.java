@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Json;
@@ -23,6 +24,13 @@ class JsonLinesTest {
         @Override
         public void writeFields(JsonGenerator json) throws IOException {
             json.writeStringField("text", text);
+        }
+    }
+
+    @Test
+    void timesAreAsInTheNodesOwnLog() {
+        for (long millis = 1_800_000_000_000L; millis < 1_800_000_002_000L; millis++) {
+            assertThat(JsonLines.time(millis)).isEqualTo(LogFormat.TIME.format(Instant.ofEpochMilli(millis)));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import com.google.common.base.CharMatcher;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -80,7 +81,13 @@ public final class AccessLog {
 
         /** @param bytes what a visitor sent, with a character for each byte */
         void writeSent(JsonGenerator json, @Nullable String bytes) throws IOException {
-            write(json, bytes == null ? null : new String(bytes.getBytes(ISO_8859_1), UTF_8));
+            if (bytes != null) {
+                write(
+                        json,
+                        CharMatcher.ascii().matchesAllOf(bytes)
+                                ? bytes
+                                : new String(bytes.getBytes(ISO_8859_1), UTF_8));
+            }
         }
     }
 
