@@ -15,11 +15,12 @@ import java.util.regex.Pattern;
 import lamplighter.e2e.containers.TestImages;
 import lamplighter.e2e.tools.Tools;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Types the commands of docs/tutorial.md, and expects the output that it shows, in which "…" stands for anything. The
+ * Types the commands of a page, and expects the output that it shows, in which "…" stands for anything. The
  * page's first console block is for one terminal, and the rest for another.
  */
 class TutorialIT {
@@ -31,13 +32,14 @@ class TutorialIT {
     private final int port = PortBlocks.claim();
     private final List<Daemon> terminals = new ArrayList<>();
 
-    @Test
-    void eachCommandPrintsWhatThePageShows() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"docs/tutorial.md", "README.md"})
+    void eachCommandPrintsWhatThePageShows(String page) throws IOException {
         TestImages.assumeContainersCanRun();
         List.of("curl", "jq", "sqlite3").forEach(Tools::find);
         Files.createSymbolicLink(dir.resolve("bin"), Tools.CHECKOUT.resolve("bin"));
         List<String> blocks = Pattern.compile("(?s)```console\n(.*?)```")
-                .matcher(Files.readString(Tools.CHECKOUT.resolve("docs/tutorial.md")))
+                .matcher(Files.readString(Tools.CHECKOUT.resolve(page)))
                 .results()
                 .map(block -> block.group(1))
                 .toList();
