@@ -2,7 +2,7 @@ package lamplighter.cli.common;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
+import lamplighter.node.Amounts;
 import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
@@ -14,20 +14,15 @@ public final class Words {
     private Words() {}
 
     public static String number(long value) {
-        return String.format(Locale.ROOT, "%,d", value);
+        return Amounts.number(value);
     }
 
-    /** {@code 1 box}, {@code 40,000 hostnames}. */
     public static String count(long value, String noun) {
-        return number(value) + " " + noun + (value == 1 ? "" : noun.endsWith("x") ? "es" : "s");
+        return Amounts.count(value, noun);
     }
 
-    /** {@code 512 bytes}, {@code 1.5 GiB}. */
     public static String size(long bytes) {
-        int unit = Math.min(4, (Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, bytes))) / 10);
-        return unit == 0
-                ? count(bytes, "byte")
-                : String.format(Locale.ROOT, "%.1f %siB", bytes / Math.pow(1024, unit), "KMGT".charAt(unit - 1));
+        return Amounts.size(bytes);
     }
 
     public static String folders(VolumeReport volume) {

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.OperatorCommand;
+import lamplighter.node.archive.Packing;
+import lamplighter.node.archive.Spool;
 import lamplighter.operator.volumes.Download;
 import lamplighter.operator.volumes.Export;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +51,12 @@ final class ExportVolumeCommand extends OperatorCommand {
         } else if (isOnATerminal()) {
             throw wrongUsage("send the archive to a file or a pipe, as in: lamplighter volumes export APP > FILE.tar");
         }
-        try (var spool = new Spool(temp)) {
+        try (var spool = new Spool(temp, "--temp")) {
             Export export = await(context -> app != null
                     ? Export.of(forVolumes(context), app, spool, evenIfOlder, progress())
                     : Export.ofOrphan(forVolumes(context), requireNonNull(orphan), spool, progress()));
             var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-            new Packing(export, spool, new TarWriter(out), Download.Meter.showing("Writing", progress())).run();
+            new Packing(export, spool, out, Download.Meter.showing("Writing", progress())).run();
         } finally {
             progress().clear();
         }

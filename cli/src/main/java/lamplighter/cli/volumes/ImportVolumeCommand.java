@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.hosts.AppCommand;
+import lamplighter.node.archive.ArchiveUpload;
 import lamplighter.node.operations.VolumeJson;
 import lamplighter.operator.volumes.VolumeCommands;
 import picocli.CommandLine.Command;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Option;
         },
         footer = "%nExample:%n  tar -C /srv/shop -c data | lamplighter volumes import shop")
 final class ImportVolumeCommand extends AppCommand {
+    /** At 60 ms for a put, they fill a link of 8 Gbit/s. */
+    private static final int PUTS_AT_ONCE = 64;
+
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
 
@@ -40,6 +44,7 @@ final class ImportVolumeCommand extends AppCommand {
                                 in,
                                 definition,
                                 allowEmpty,
+                                PUTS_AT_ONCE,
                                 operator.context().scheduler(),
                                 read -> progress()
                                         .update(

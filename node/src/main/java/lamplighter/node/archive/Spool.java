@@ -1,4 +1,4 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,12 +21,15 @@ import lamplighter.volume.tree.Piece;
  * The objects of an export, in a temporary file that has no name, so that a killed command leaves nothing. A file's bytes may lie all over
  * the volume, so to write the archive straight from the bucket would fetch each object many times.
  */
-final class Spool implements ObjectFiles, Closeable {
+public final class Spool implements ObjectFiles, Closeable {
     private final FileChannel file;
     private final Map<ObjectId, Long> offsets = new HashMap<>();
+    private final String setting;
     private long end;
 
-    Spool(Path folder) throws IOException {
+    /** @param setting by which the user names the folder */
+    public Spool(Path folder, String setting) throws IOException {
+        this.setting = setting;
         file = FileChannel.open(
                 Files.createTempFile(folder, "lamplighter-", ""),
                 StandardOpenOption.READ,
@@ -43,7 +46,7 @@ final class Spool implements ObjectFiles, Closeable {
             }
         } catch (IOException e) {
             throw new IllegalStateException(
-                    "cannot keep the volume in a temporary file; name another folder with --temp: " + e.getMessage(),
+                    "cannot keep the volume in a temporary file; name another folder with " + setting + ": " + e.getMessage(),
                     e);
         }
     }

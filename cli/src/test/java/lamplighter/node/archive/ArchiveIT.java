@@ -1,4 +1,4 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,7 +60,7 @@ class ArchiveIT {
         List<String> folders = List.of("/data", "/var/lib/db");
         Staging staging =
                 new VolumeStore(new Context(null, null, new Random(1), null), new VolumeId("shop")).stage(null);
-        try (var spool = new Spool(dir);
+        try (var spool = new Spool(dir, "--temp");
                 InputStream in = Files.newInputStream(dir.resolve("in.tar"));
                 OutputStream out = Files.newOutputStream(dir.resolve("out.tar"))) {
             var sink = new ObjectSink() {
@@ -79,7 +79,7 @@ class ArchiveIT {
             byte[] root = new Unpacking(new TarReader(in), folders, quota, sink)
                     .run(false)
                     .root();
-            new Packing(new Export(new VolumeCopy(root, spool), folders), spool, new TarWriter(out), (_, _) -> {})
+            new Packing(new Export(new VolumeCopy(root, spool), folders), spool, out, (_, _) -> {})
                     .run();
         }
     }

@@ -1,4 +1,4 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,19 +16,22 @@ import lamplighter.volume.tree.ObjectSink;
 import lamplighter.volume.tree.Quota;
 
 /** Uploads an archive as it is read. A thread of its own reads and unpacks it, and waits while too many puts are under way. */
-final class ArchiveUpload implements Upload {
-    /** Of 1 MiB each. At 60 ms for a put, they fill a link of 8 Gbit/s. */
-    private static final int PUTS_AT_ONCE = 64;
-
+public final class ArchiveUpload implements Upload {
     private final TarReader archive;
+    private final int putsAtOnce;
     private final Definition definition;
     private final boolean mayBeEmpty;
     private final Executor protocol;
     private final LongConsumer progress;
-    private final Semaphore room = new Semaphore(PUTS_AT_ONCE);
+    private final Semaphore room;
 
-    /** @param progress hears how much of the archive has been read */
-    ArchiveUpload(InputStream in, Definition definition, boolean mayBeEmpty, Executor protocol, LongConsumer progress) {
+    /**
+     * @param putsAtOnce of 1 MiB each
+     * @param progress hears how much of the archive has been read
+     */
+    public ArchiveUpload(InputStream in, Definition definition, boolean mayBeEmpty, int putsAtOnce, Executor protocol, LongConsumer progress) {
+        this.putsAtOnce = putsAtOnce;
+        room = new Semaphore(putsAtOnce);
         archive = new TarReader(in);
         this.definition = definition;
         this.mayBeEmpty = mayBeEmpty;
@@ -69,7 +72,7 @@ final class ArchiveUpload implements Upload {
                     OperatorException.Kind.INVALID,
                     "nothing was changed, since the archive cannot be used: " + e.getMessage());
         } finally {
-            room.acquireUninterruptibly(PUTS_AT_ONCE);
+            room.acquireUninterruptibly(putsAtOnce);
         }
     }
 }

@@ -1,4 +1,4 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,7 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lamplighter.cli.common.Words;
+import lamplighter.node.Amounts;
 import lamplighter.operator.volumes.Upload;
 import lamplighter.volume.tree.Attributes;
 import lamplighter.volume.tree.Errno;
@@ -92,7 +92,7 @@ final class Unpacking {
                     switch (refusal.errno()) {
                         case ENOSPC ->
                             "it does not fit the volume, which holds %s and %s. Raise volume-size"
-                                    .formatted(Words.size(quota.bytes()), Words.count(quota.files(), "file"));
+                                    .formatted(Amounts.size(quota.bytes()), Amounts.count(quota.files(), "file"));
                         case ENAMETOOLONG -> Member.quoted(member.name()) + " has too long a name";
                         case EISDIR -> Member.quoted(member.name()) + " is both a folder and a file";
                         default -> Member.quoted(member.name()) + " cannot be made: " + refusal.errno();

@@ -1,4 +1,4 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 /** Why an archive is refused. */
 final class BadArchive extends Exception {

@@ -1,6 +1,7 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import lamplighter.volume.tree.Symlink;
 import lamplighter.volume.tree.Tree;
 
 /** Writes a copied volume as an archive: the app's folders, or all that is kept if it has none. Sockets are left out, as tar does. */
-final class Packing {
+public final class Packing {
     private static final int CHUNK = 1 << 20;
 
     private record Named(String path, Inode inode) {}
@@ -34,15 +35,15 @@ final class Packing {
     private final Map<Inode, String> firstNames = new HashMap<>();
     private final ByteBuffer buffer = ByteBuffer.allocate(CHUNK);
 
-    Packing(Export export, Spool spool, TarWriter archive, Download.Meter meter) {
+    public Packing(Export export, Spool spool, OutputStream out, Download.Meter meter) {
         tree = export.copy().soundIndex().tree();
         folders = export.folders();
         this.spool = spool;
-        this.archive = archive;
+        archive = new TarWriter(out);
         this.meter = meter;
     }
 
-    void run() throws IOException {
+    public void run() throws IOException {
         meter.add(0, tree.usage().bytes());
         Deque<Named> waiting = new ArrayDeque<>();
         for (String folder : folders.isEmpty() ? List.of("") : folders) {

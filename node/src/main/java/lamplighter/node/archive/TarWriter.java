@@ -1,4 +1,4 @@
-package lamplighter.cli.volumes;
+package lamplighter.node.archive;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
