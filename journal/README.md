@@ -83,6 +83,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Stopping as Docker does, and then some](stopping-as-docker-does.md)
 - [Keeping apps apart and below the guard](isolation.md)
 - [Containers without a script](containers.md)
+- [A command in a running container, and archives in the API](exec.md)
 - [Sharing layers: folders or EROFS, and which fetcher](shared-layers.md)
 - [The kernel routes containers' traffic](routing-containers.md)
 - [Ordinary images run unchanged](ordinary-images.md)

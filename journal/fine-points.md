@@ -221,7 +221,8 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 | `GET`, `POST /v1/apps` | `apps list`, `create` |
 | `GET`, `PATCH`, `DELETE /v1/apps/NAME` | `apps show`, `set`, `delete` |
 | `POST /v1/apps/NAME/deploy`, `/rollback`, `/restart`, `/suspend`, `/resume`, `/move`, `/confirm-lost` | The `apps` command of that name |
-| `GET /v1/volumes/APP`, `POST /v1/volumes/APP/snapshot`, `/restore` | `volumes show`, `snapshot`, `restore` |
+| `GET /v1/volumes/APP`, `POST /v1/volumes/APP/snapshot`, `/restore`, `/export`, `/import` | The `volumes` command of that name, or `show` |
+| `GET /v1/apps/NAME/exec`, as a WebSocket | `apps exec` |
 | `GET /v1/orphaned-volumes`, `DELETE …/ID` | `volumes orphans` |
 | `GET /v1/top` | `apps top` |
 | `GET`, `POST /v1/hostnames` | `hosts list`, `import` |

@@ -110,6 +110,11 @@ async function lookAfterAVolume(): Promise<void> {
   assert.deepEqual(ids, [snapshot, undoSnapshot]);
   assert.deepEqual((await reader.getApp(kept)).volume?.folders, ["/data"]);
 
+  await refused(403, reader.exportVolume(kept));
+  const body = await panel.exportVolume(kept);
+  await refused(400, panel.importVolume({ ...kept, body }));
+  assert.match((await panel.importVolume({ ...kept, body, allowEmpty: true })).undoSnapshot ?? "", /^undo-/);
+
   const { orphans } = await reader.listOrphanedVolumes();
   assert.equal(orphans.length, 1);
   const orphan = { id: orphans[0].id };

@@ -108,6 +108,11 @@ public final class HostedApps implements Apps {
         }
     }
 
+    /** They are the only runs that can be shut off. */
+    public boolean areContainers() {
+        return host.starter().canShutOff();
+    }
+
     public int appsAwake() {
         return appsBySlot.values().stream().mapToInt(SlotApps::appsAwake).sum();
     }

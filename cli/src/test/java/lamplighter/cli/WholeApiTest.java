@@ -13,16 +13,9 @@ import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 class WholeApiTest {
-    /** They need a folder or an archive, or act where no fleet runs, and so no edge. */
-    private static final Set<String> NOT_FOR_A_RUNNING_FLEET = Set.of(
-            "init",
-            "backup",
-            "restore",
-            "recover",
-            "cluster upgrade",
-            "cluster move",
-            "volumes export",
-            "volumes import");
+    /** They need a folder, or act where no fleet runs, and so no edge. */
+    private static final Set<String> NOT_FOR_A_RUNNING_FLEET =
+            Set.of("init", "backup", "restore", "recover", "cluster upgrade", "cluster move");
 
     @Test
     void everyCommandForARunningFleetHasItsCall() throws IOException {

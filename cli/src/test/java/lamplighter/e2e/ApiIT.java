@@ -40,9 +40,11 @@ class ApiIT {
             cluster.box("b", probe.boxFlags("--secret-key-file=" + key));
             cluster.awaitSettled(2);
             orphanAVolume(cluster);
-            Path tokens = Files.writeString(dir.resolve("tokens"), "reader read\npanel apps\noperator fleet\n");
+            Path tokens =
+                    Files.writeString(dir.resolve("tokens"), "reader read\npanel apps\noperator fleet\nrunner exec\n");
             Daemon edge = cluster.edge("e", "--admin-token-file=" + tokens);
             edge.awaitListening();
+            assertThatAPlainProcessTakesNoCommand(cluster, edge);
             String document = edge.admin("/v1/openapi.json").body();
             Path panel = buildPanel(generator, Files.writeString(dir.resolve("openapi.json"), document));
 
@@ -78,6 +80,16 @@ class ApiIT {
         }
     }
 
+    private static void assertThatAPlainProcessTakesNoCommand(Cluster cluster, Daemon edge) {
+        cluster.ok("apps", "create", "plain", "env.A=1");
+        edge.awaitAdminPort();
+        Result refused =
+                cluster.run("apps", "exec", "plain", "--edge=" + edge.admin(), "--admin-token=runner", "--", "id");
+        assertThat(refused.exit()).isOne();
+        assertThat(refused.err()).contains("the app plain is no container");
+        cluster.ok("apps", "delete", "plain");
+    }
+
     private Path buildPanel(String generator, Path document) throws IOException, InterruptedException {
         run(generator, "generate", "-g", "typescript-fetch", "-i", document.toString(), "-o", dir + "/client");
         try (var source = ApiIT.class.getResourceAsStream("/api/panel.ts")) {
@@ -103,7 +115,8 @@ class ApiIT {
         // A client must allow further fields. The server must send none that the document lacks.
         forbidFurtherFields(document);
         var schemas = SchemaRegistry.withDialect(Dialects.getOpenApi30());
-        var succeeded = new HashSet<String>();
+        // A generated client opens no WebSocket. ExecIT makes that call.
+        var succeeded = new HashSet<>(List.of("execInApp"));
         for (JsonNode answer : answers) {
             JsonNode operation = document.path("paths")
                     .propertyStream()

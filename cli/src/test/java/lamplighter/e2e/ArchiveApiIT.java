@@ -32,9 +32,12 @@ class ArchiveApiIT {
             Path tokens = Files.writeString(dir.resolve("tokens"), "panel apps\nreader read\n");
             edge = cluster.edgeUnder(List.of("env", "JAVA_TOOL_OPTIONS=-Xmx1g"), "e", "--admin-token-file=" + tokens);
             edge.awaitAdminPort();
-            sh("mkdir data out; head -c 30000000 /dev/urandom >data/large; tar -cf in.tar data; head -c 9000000 in.tar >cut.tar");
+            sh(
+                    "mkdir data out; head -c 30000000 /dev/urandom >data/large; tar -cf in.tar data; head -c 9000000 in.tar >cut.tar");
 
-            assertThat(post("panel", "wiki/import -T in.tar")).contains("undo_snapshot").endsWith("200");
+            assertThat(post("panel", "wiki/import -T in.tar"))
+                    .contains("undo_snapshot")
+                    .endsWith("200");
             assertThat(post("panel", "wiki/export -o out.tar")).isEqualTo("200");
             sh("tar -C out -xf out.tar; cmp data/large out/data/large; \"$@\" volumes export wiki | cmp - out.tar");
 

@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import lamplighter.edge.admin.EdgeApi;
+import lamplighter.edge.admin.ExecCall;
 import lamplighter.edge.admin.LogCalls;
 import lamplighter.edge.logs.FormerBoxes;
 import lamplighter.edge.proxy.AccessLog;
+import lamplighter.edge.proxy.ErrorsAsJson;
 import lamplighter.edge.proxy.Proxy;
 import lamplighter.node.HostPort;
 import lamplighter.node.Meters;
@@ -98,6 +100,10 @@ final class Edge implements AutoCloseable {
         admin.metrics(node.metrics()).readiness(() -> Optional.ofNullable(draining ? "draining" : view.trouble()));
         var logs = new LogCalls(view, new BoxOutputs(control, new BoxCalls(dialer, identity)), former);
         api = new EdgeApi(admin, node.metrics(), profile, view, changes, logs);
+        ExecCall.addTo(
+                admin,
+                (connection, call) ->
+                        relay.adopt(connection, call.head(), proxy.forExec(call.app(), call.id()), new ErrorsAsJson()));
         var meters = new Meters(node.metrics(), "lamplighter_edge_");
         meters.gauge("ready", "1 while this edge is fit for traffic.", () -> control.isReady() ? 1 : 0);
         meters.gauge("unreachable_boxes", "Boxes that this edge's requests cannot reach.", control::unreachableBoxes);

@@ -14,6 +14,7 @@ import lamplighter.transport.http.AnswerCounter;
 import lamplighter.transport.http.Answers;
 import lamplighter.transport.http.Envelope;
 import lamplighter.transport.http.Exchange;
+import lamplighter.transport.http.ExecMessages;
 import lamplighter.transport.http.Handler;
 import lamplighter.transport.http.Limits;
 
@@ -43,6 +44,10 @@ public final class RequestGate implements Handler {
         Envelope envelope = exchange.envelope();
         if (envelope == null || !AppName.isValid(envelope.app())) {
             exchange.refuse(BAD_REQUEST, Answers.BAD_REQUEST, "The request names no app.");
+            return;
+        }
+        if (envelope.isExec() && !apps.areContainers()) {
+            exchange.refuse(SERVICE_UNAVAILABLE, ExecMessages.NO_CONTAINER, "The box runs no containers.");
             return;
         }
         switch (gate.get().admit(envelope.route())) {

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             ShowAppCommand.class,
             LogsCommand.class,
             TopAppsCommand.class,
+            ExecCommand.class,
             RestartAppCommand.class,
             SuspendAppCommand.class,
             ResumeAppCommand.class,

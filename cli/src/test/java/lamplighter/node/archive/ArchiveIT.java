@@ -79,8 +79,7 @@ class ArchiveIT {
             byte[] root = new Unpacking(new TarReader(in), folders, quota, sink)
                     .run(false)
                     .root();
-            new Packing(new Export(new VolumeCopy(root, spool), folders), spool, out, (_, _) -> {})
-                    .run();
+            new Packing(new Export(new VolumeCopy(root, spool), folders), spool, out, (_, _) -> {}).run();
         }
     }
 

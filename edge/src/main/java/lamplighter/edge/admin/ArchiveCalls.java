@@ -11,11 +11,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import lamplighter.node.Amounts;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.node.admin.Download;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Scope;
-import lamplighter.node.Amounts;
 import lamplighter.node.archive.ArchiveMemory;
 import lamplighter.node.archive.ArchiveUpload;
 import lamplighter.node.archive.Packing;
@@ -78,10 +78,13 @@ final class ArchiveCalls {
 
     /** An edge that ran out of memory would drop its visitors. */
     private void checkMemory(String app, Exchange exchange) {
-        long needed = ArchiveMemory.of(changes.operate(operator -> VolumeReport.of(operator.context(), app), exchange).join());
+        long needed = ArchiveMemory.of(changes.operate(operator -> VolumeReport.of(operator.context(), app), exchange)
+                .join());
         if (needed > Runtime.getRuntime().maxMemory() / 2 / MOST_AT_ONCE) {
-            throw new CompletionException(new OperatorException(OperatorException.Kind.FAILED,
-                    "a volume of that size may need %s of this edge's memory, which is too much; use the command".formatted(Amounts.size(needed))));
+            throw new CompletionException(new OperatorException(
+                    OperatorException.Kind.FAILED,
+                    "a volume of that size may need %s of this edge's memory, which is too much; use the command"
+                            .formatted(Amounts.size(needed))));
         }
     }
 

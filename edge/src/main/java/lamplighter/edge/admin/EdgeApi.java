@@ -61,6 +61,7 @@ public final class EdgeApi implements AutoCloseable {
         server.get("/v1/apps/*/logs", logs::answer);
         AppCalls.addTo(server, calls);
         VolumeCalls.addTo(server, calls);
+        new ArchiveCalls(changes).addTo(server);
         new FleetCalls(fleet).addTo(server, calls);
         HostnameCalls.addTo(server, calls, fleet, onViews(queries::search));
         server.get("/v1/members", queries::members)

@@ -49,7 +49,8 @@ final class ExecRequest extends ProxiedRequest {
     @Override
     protected void refuse(Refusal refusal) {
         if (refusal == Refusal.UNKNOWN_HOSTNAME) {
-            exchange.refuse(NOT_FOUND, "unknown-app", "there is no app named " + app);
+            exchange.refuse(
+                    NOT_FOUND, "unknown-app", "there is no app named " + app + " with a definition or a hostname");
         } else {
             super.refuse(refusal);
         }

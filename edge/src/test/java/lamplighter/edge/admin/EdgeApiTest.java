@@ -197,6 +197,7 @@ class EdgeApiTest implements Changes {
     @Test
     void theDocumentHasEveryRouteWithItsScopeAndNoOther() throws IOException {
         server.readiness(Optional::empty);
+        ExecCall.addTo(server, (_, _) -> {});
         var documented = new ArrayList<String>();
         new ObjectMapper()
                 .readTree(get("/v1/openapi.json").body())

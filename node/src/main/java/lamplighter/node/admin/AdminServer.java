@@ -105,7 +105,13 @@ public final class AdminServer implements AutoCloseable {
 
     /** See {@link Route} for the path. Any method but GET is a write. */
     public AdminServer route(String method, String path, Scope scope, Consumer<Exchange> handler) {
-        routes.add(new Route(method, path, scope, handler));
+        routes.add(new Route(method, path, scope, false, handler));
+        return this;
+    }
+
+    /** As {@link #route}, for a body of any size. */
+    public AdminServer streamed(String method, String path, Scope scope, Consumer<Exchange> handler) {
+        routes.add(new Route(method, path, scope, true, handler));
         return this;
     }
 
@@ -157,6 +163,7 @@ public final class AdminServer implements AutoCloseable {
                                 .setMaxHeaderSize(Limits.HEADER_BYTES)),
                         new HttpServerKeepAliveHandler(),
                         new LastAnswer(),
+                        new StreamedRequests(routes, limits.timeout()),
                         new BodyLimit(),
                         connection);
     }

@@ -21,6 +21,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ public final class Exchange {
     private final Channel channel;
     private final LocalTick arrivedAt;
     private final byte[] body;
+    private final @Nullable StreamedBody streamed;
     private final String rest;
     private final Map<String, List<String>> query;
     private final HttpHeaders requestHeaders;
@@ -60,6 +63,7 @@ public final class Exchange {
         requestHeaders = request.headers();
         isRead = isRead(request);
         body = ByteBufUtil.getBytes(request.content());
+        streamed = request instanceof StreamedRequests.Head head ? head.body : null;
         headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
     }
 
@@ -101,6 +105,11 @@ public final class Exchange {
         return body;
     }
 
+    /** For one thread, which may block. It may be of any size if its route {@linkplain Route#streams streams} it. */
+    public InputStream bodyAsItComes() {
+        return streamed != null ? streamed : new ByteArrayInputStream(body);
+    }
+
     /** False once the client has gone, so that a long wait can be given up. */
     public boolean isOpen() {
         return channel.isActive();
@@ -140,6 +149,9 @@ public final class Exchange {
                 headers.set(CONTENT_TYPE, contentType),
                 EmptyHttpHeaders.INSTANCE);
         HttpUtil.setContentLength(response, content.length);
+        if (streamed != null && !streamed.dropRest()) {
+            HttpUtil.setKeepAlive(response, false);
+        }
         // The listener comes first. Added after the write, from another thread, it could run after the client's next
         // request had come, which would then look pipelined.
         var _ = channel.writeAndFlush(response, channel.newPromise().addListener(_ -> finished.run()));
@@ -161,6 +173,17 @@ public final class Exchange {
 
     /** Answers 200 with a body that goes on until either side closes it. */
     public Stream stream(String contentType) {
+        beginChunks(contentType);
+        return new Stream(channel);
+    }
+
+    /** Answers 200 with a body of any size. */
+    public Download download(String contentType) {
+        beginChunks(contentType);
+        return new Download(channel);
+    }
+
+    private void beginChunks(String contentType) {
         if (answered.getAndSet(true)) {
             throw new IllegalStateException("the request was already answered");
         }
@@ -168,6 +191,5 @@ public final class Exchange {
         HttpUtil.setTransferEncodingChunked(response, true);
         HttpUtil.setKeepAlive(response, false);
         var _ = channel.writeAndFlush(response);
-        return new Stream(channel);
     }
 }

@@ -3,8 +3,12 @@ package lamplighter.node.admin;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A method and a path, in which one {@code *} may match one or more characters. */
-public record Route(String method, String pattern, Scope scope, Consumer<Exchange> handler) {
+/**
+ * A method and a path, in which one {@code *} may match one or more characters.
+ *
+ * @param streams whether its handler takes the body {@linkplain Exchange#bodyAsItComes as it comes}
+ */
+public record Route(String method, String pattern, Scope scope, boolean streams, Consumer<Exchange> handler) {
     /** Those of the longest pattern that matches. */
     static List<Route> closest(List<Route> routes, String path) {
         List<Route> matching =

@@ -9,11 +9,11 @@ public enum Scope {
     APPS,
     /** Changes boxes and the cluster's settings. */
     FLEET,
-    /** Runs commands in containers, which shows their secrets. It includes no other, and no other includes it. */
+    /** Runs commands in containers, which shows their secrets. It includes reads, and no other includes it. */
     EXEC;
 
     boolean includes(Scope other) {
-        return this == EXEC ? other == EXEC : compareTo(other) >= 0;
+        return this == EXEC ? other == EXEC || other == READ : compareTo(other) >= 0;
     }
 
     @Override

@@ -10,6 +10,8 @@ public final class ArchiveMemory {
     /** The most that it may take. A volume can be over a quota that was lowered. */
     public static long of(VolumeReport volume) {
         Quota quota = Quota.of(Math.max(volume.quotaBytes(), volume.size().bytes()));
-        return new Quota(quota.bytes(), (int) Math.max(quota.files(), volume.size().files())).memory();
+        return new Quota(quota.bytes(), (int)
+                        Math.max(quota.files(), volume.size().files()))
+                .memory();
     }
 }

@@ -29,7 +29,13 @@ public final class ArchiveUpload implements Upload {
      * @param putsAtOnce of 1 MiB each
      * @param progress hears how much of the archive has been read
      */
-    public ArchiveUpload(InputStream in, Definition definition, boolean mayBeEmpty, int putsAtOnce, Executor protocol, LongConsumer progress) {
+    public ArchiveUpload(
+            InputStream in,
+            Definition definition,
+            boolean mayBeEmpty,
+            int putsAtOnce,
+            Executor protocol,
+            LongConsumer progress) {
         this.putsAtOnce = putsAtOnce;
         room = new Semaphore(putsAtOnce);
         archive = new TarReader(in);

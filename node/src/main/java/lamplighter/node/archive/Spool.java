@@ -46,7 +46,8 @@ public final class Spool implements ObjectFiles, Closeable {
             }
         } catch (IOException e) {
             throw new IllegalStateException(
-                    "cannot keep the volume in a temporary file; name another folder with " + setting + ": " + e.getMessage(),
+                    "cannot keep the volume in a temporary file; name another folder with " + setting + ": "
+                            + e.getMessage(),
                     e);
         }
     }

@@ -21,7 +21,7 @@ class AdminConnectionTest {
 
     @BeforeEach
     void connect() {
-        var routes = List.of(new Route("GET", "/", Scope.READ, exchanges::add));
+        var routes = List.of(new Route("GET", "/", Scope.READ, false, exchanges::add));
         channel.pipeline()
                 .addLast(new AdminConnection(
                         channel, routes, new Access(true, Map.of()), Limits.DEFAULT, new HashSet<>(), new HashSet<>()))

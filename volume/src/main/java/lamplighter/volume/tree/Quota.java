@@ -20,7 +20,7 @@ public record Quota(long bytes, int files) {
     }
 
     /** The keeper's memory for the tree. It allows every file a long name, and every KiB of data an extent of its own. */
-    long memory() {
+    public long memory() {
         return 512L * files + (1 << 16) + bytes / 1024 * Extents.BYTES_EACH;
     }
 }
