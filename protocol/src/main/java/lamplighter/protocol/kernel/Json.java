@@ -12,11 +12,13 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +67,21 @@ public final class Json {
     }
 
     public static byte[] encode(Object value) {
+        return encode(MAPPER, value);
+    }
+
+    /** Gives the same bytes as {@link #encode}, but does the work for each part of these immutable types only once. */
+    public static Function<Object, byte[]> encoderSharing(Class<?>... parts) {
+        var module = new SimpleModule();
+        var once = new EncodedOnce();
+        Stream.of(parts).forEach(part -> module.addSerializer(part, once));
+        ObjectMapper sharing = MAPPER.copy().registerModule(module);
+        return value -> encode(sharing, value);
+    }
+
+    private static byte[] encode(ObjectMapper mapper, Object value) {
         try {
-            byte[] body = MAPPER.writeValueAsBytes(value);
+            byte[] body = mapper.writeValueAsBytes(value);
             return value instanceof Checksum.Carried ? Checksum.addTo(body) : body;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

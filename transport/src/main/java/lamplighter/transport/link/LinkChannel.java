@@ -77,8 +77,9 @@ public final class LinkChannel<I, O> implements Link<O> {
             EventLoop loop,
             Executor protocol,
             Function<EventLoop, Future<Channel>> dialer,
+            Function<ToBox, byte[]> encoder,
             LinkListener<ToEdge> listener) {
-        var link = new LinkChannel<ToEdge, ToBox>(loop, protocol, Wire::toEdge, Wire::encode, MAX_UNSENT_BYTES_TO_BOX);
+        var link = new LinkChannel<ToEdge, ToBox>(loop, protocol, Wire::toEdge, encoder, MAX_UNSENT_BYTES_TO_BOX);
         link.listener = listener;
         loop.execute(() -> link.await(dialer.apply(loop)));
         return link;

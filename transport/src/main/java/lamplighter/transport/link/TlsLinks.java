@@ -3,12 +3,14 @@ package lamplighter.transport.link;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import lamplighter.protocol.routing.Links;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
 import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
+import lamplighter.protocol.state.link.Wire;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.net.BoxDialer;
 import lamplighter.transport.net.Sockets;
@@ -21,6 +23,7 @@ public final class TlsLinks implements Links {
     private final Executor protocol;
     private final BoxDialer dialer;
     private final CompletableFuture<MutualTls> tls;
+    private final Function<ToBox, byte[]> encoder = Wire.encoderOfAnEdge();
 
     public TlsLinks(EventLoopGroup group, Executor protocol, Identity own, BoxDialer dialer) {
         this.dialer = dialer;
@@ -37,6 +40,7 @@ public final class TlsLinks implements Links {
                 group.next(),
                 protocol,
                 loop -> dialer.dial(loop, box.address(), Sockets.CONNECT_TIMEOUT, tls.join(), box.key()),
+                encoder,
                 listener);
     }
 }

@@ -1,7 +1,10 @@
 package lamplighter.protocol.state.link;
 
 import java.util.Optional;
+import java.util.function.Function;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.protocol.state.roster.Signed;
 
 /** Link messages as bytes. A message that this release does not know is skipped. */
 public final class Wire {
@@ -13,6 +16,14 @@ public final class Wire {
 
     public static byte[] encode(ToBox message) {
         return Json.encode(message);
+    }
+
+    /**
+     * For all of one edge's links. When a site is lost, every box is sent the same receipts and steps, by the thread that must also vouch in
+     * time (rule 27). So each is encoded once (journal/where-the-time-goes.md).
+     */
+    public static Function<ToBox, byte[]> encoderOfAnEdge() {
+        return Json.encoderSharing(Signed.class, RosterHead.Step.class)::apply;
     }
 
     public static byte[] encode(ToEdge message) {
