@@ -1,6 +1,6 @@
 """Says where a failover's time went, on separate machines: python3 -m bench.phases RECORD...
 
-Each RECORD is a `bench.machines` record with every machine's logs, and with `bench.sampler`'s output as ADDRESS.samples.
+Each RECORD is from `bench.machines`, with every machine's logs, and with `bench.sampler`'s output as ADDRESS.samples.
 The CPU of the programs that $RELAYS names, such as HAProxy or a tunnel, counts as sending.
 """
 
@@ -96,7 +96,8 @@ def site(record: Path) -> Iterator[Item]:
             elif folder == "apps" and name.isdigit() and owner.get(int(name)) in fault and writer not in fault:
                 claims.setdefault(int(name), (at, writer))
     slots = {name: slot for note in logs.notes(record, "slots") for name, slot in note["slots"].items()}
-    one_in, answers = logs.notes(record, "setup")[0]["probe_one_in"], {}
+    one_in = logs.notes(record, "setup")[0]["probe_one_in"]
+    answers: dict[tuple[str, str], float] = {}
     with gzip.open(record / "requests.tsv.gz", "rt") as requests:
         for _, done, _, edge, name, status, _, _, box, *_ in (line.split("\t") for line in requests):
             if slots.get(name) in claims and status == "200" and box not in fault and int(done) / 1e6 > began:
@@ -137,7 +138,9 @@ def spent(record: Path, node: str, span: tuple[float, float], waits: Callable[[f
                 kind = name if name in OURS else "new processes" if age_s < YOUNG_S else "older processes"
                 total[f"computing in {kind}"] += ticks / 100
         total["seconds"] += after["at"] - before["at"]
-        total["MB on the network"] += (sum(after["links"]["eth0"]) - sum(before["links"]["eth0"])) / 1e6
+        # A tunnel's bytes pass several links, so the busiest stands for all.
+        carried = (sum(now) - sum(before["links"].get(link, now)) for link, now in after["links"].items())
+        total["MB on the network"] += max(carried) / 1e6
         total["MB on disk"] += (sum(after["disk"]) - sum(before["disk"])) / 1e6
     return total
 
@@ -145,7 +148,9 @@ def spent(record: Path, node: str, span: tuple[float, float], waits: Callable[[f
 def shares(name: str, totals: list[Counter[str]]) -> str:
     """Of the cores' time. Processes that ended between two samples are in `computing`, and in none of its parts."""
     total = sum(totals, Counter[str]())
-    rates = [f"{total.pop(key, 0) / total['seconds']:.1f} {key} a second" for key in ("MB on the network", "MB on disk")]
+    rates = [
+        f"{total.pop(key, 0) / total['seconds']:.1f} {key} a second" for key in ("MB on the network", "MB on disk")
+    ]
     whole, _ = total.pop("all"), total.pop("seconds")
     parts = [f"{key} {value / whole:.1%}" for key, value in sorted(total.items()) if value > whole / 1000]
     return f"{name}: " + ", ".join(parts + rates)
@@ -174,10 +179,10 @@ def main() -> None:
         heirs[item.record, item.fault, item.heir].append(item)
     print(f"{len(items)} orphans, {len(heirs)} heirs\n| step | heirs: half | 90% | last | orphans: p50 | p99 |")
     for step in STEPS:
-        if done := [[one.steps[step] for one in some if step in one.steps] for some in heirs.values()]:
-            if each := [at for some in done for at in some]:
-                last = [max(some) for some in done if some]
-                print(f"| {step} | {at_ranks(last, 0.5, 0.9, 1)} | {at_ranks(each, 0.5, 0.99)} |")
+        done = [[one.steps[step] for one in some if step in one.steps] for some in heirs.values()]
+        if each := [at for some in done for at in some]:
+            last = [max(some) for some in done if some]
+            print(f"| {step} | {at_ranks(last, 0.5, 0.9, 1)} | {at_ranks(each, 0.5, 0.99)} |")
     if limits := [item.limit for item in items if item.limit]:
         last = [max(one.limit or 0 for one in some) for some in heirs.values()]
         print(f"| limit | {at_ranks(last, 0.5, 0.9, 1)} | {at_ranks(limits, 0.5, 0.99)} |")

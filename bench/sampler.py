@@ -1,6 +1,7 @@
-"""Prints what this machine does, as a line of JSON every 250 ms: python3 -m bench.sampler | gzip >samples.gz
+"""Prints what this machine does, as a line of JSON every 250 ms.
 
-`bench.phases` reads that. Counters are the kernel's, and run from its start. It ends at SIGTERM.
+Run `python3 -m bench.sampler >ADDRESS.samples` for `bench.phases`.
+Counters are the kernel's, and run from its start. It ends at SIGTERM.
 """
 
 import json
@@ -61,7 +62,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     ticks: dict[str, int] = {}
     while True:
-        print(json.dumps({"at": time.time(), **machine(), "processes": busy_processes(ticks)}, separators=",:"))
+        print(json.dumps({"at": time.time(), **machine(), "processes": busy_processes(ticks)}))
         time.sleep(EVERY_S - time.time() % EVERY_S)
 
 

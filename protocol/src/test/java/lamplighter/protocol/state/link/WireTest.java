@@ -35,7 +35,8 @@ class WireTest {
         List<byte[]> sent = messages.stream().map(Wire.encoderOfAnEdge()).toList();
 
         assertThat(read).hasValue(left.size());
-        assertThat(sent).containsExactlyElementsOf(messages.stream().map(Wire::encode).toList());
+        assertThat(sent)
+                .containsExactlyElementsOf(messages.stream().map(Wire::encode).toList());
     }
 
     @Test
