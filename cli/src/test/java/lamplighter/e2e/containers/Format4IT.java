@@ -1,5 +1,6 @@
 package lamplighter.e2e.containers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,17 +11,61 @@ import java.util.List;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import lamplighter.e2e.tools.Tools;
+import java.util.Map;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.StatePage;
+import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.link.EdgeDirectory;
+import lamplighter.protocol.state.roster.Roster;
+import lamplighter.protocol.state.roster.RosterHead;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the bucket and the backup that 0.7.0 wrote, each with a volume, and serves them. */
 class Format4IT {
+    private static final Map<String, Class<?>> TYPES = Map.of(
+            "apps/.*", Binding.class,
+            "beats/.*", Beat.class,
+            "catalog/(head|copy)", CatalogHead.class,
+            "edges", EdgeDirectory.Listing.class,
+            "roster", RosterHead.class,
+            "rosters/\\d.*", Roster.class,
+            "state/.*", StatePage.class);
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void unpack() {
+        TestImages.sh("tar -C \"$1\" -xzf \"$2\"", dir, Tools.CHECKOUT.resolve("testing/buckets/0.7.0.tar.gz"));
+    }
+
+    /** A reader skips unknown fields, so one that was renamed or dropped would otherwise go unnoticed. */
+    @Test
+    void eachObjectIsReadAndWrittenUnchanged() throws IOException {
+        List<String> keys = TestImages.sh("find \"$1\" -type f -printf '%P\\n'", dir.resolve("bucket"))
+                .lines()
+                .toList();
+        for (var type : TYPES.entrySet()) {
+            List<String> ofType = keys.stream().filter(key -> key.matches(type.getKey())).toList();
+            assertThat(ofType).as(type.getKey()).isNotEmpty();
+            for (String key : ofType) {
+                byte[] stored = Files.readAllBytes(dir.resolve("bucket").resolve(key));
+                byte[] rewritten = Json.encode(Json.decode(stored, type.getValue()).orElseThrow());
+                assertThat(new String(rewritten, UTF_8)).as(key).isEqualTo(new String(stored, UTF_8).strip());
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theBucketAndTheBackupOpenWhole(boolean fromBackup, @TempDir Path dir) throws IOException {
+    void theBucketAndTheBackupOpenWhole(boolean fromBackup) throws IOException {
         Path layout = TestImages.layout();
-        TestImages.sh("tar -C \"$1\" -xzf \"$2\"", dir, Tools.CHECKOUT.resolve("testing/buckets/0.7.0.tar.gz"));
         try (var cluster = Cluster.storeOnly(dir)) {
             try (var objects = cluster.storedObjects()) {
                 objects.createBucketFrom(
@@ -40,6 +85,9 @@ class Format4IT {
             cluster.awaitSettled(1);
             cluster.ok("apps", "deploy", "notes", "image=oci:" + layout + ":notes");
             assertThat(notes(edge)).containsExactly("note-after", "note-before");
+            assertThat(edge.awaitReply("unpaid.example", reply -> reply.body().contains("suspended"))
+                            .statusCode())
+                    .isEqualTo(503);
 
             if (!fromBackup) { // A backup has no snapshots.
                 String snapshot =
