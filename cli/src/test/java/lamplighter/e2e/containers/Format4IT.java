@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import lamplighter.e2e.tools.Tools;
-import java.util.Map;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
@@ -52,11 +52,13 @@ class Format4IT {
                 .lines()
                 .toList();
         for (var type : TYPES.entrySet()) {
-            List<String> ofType = keys.stream().filter(key -> key.matches(type.getKey())).toList();
+            List<String> ofType =
+                    keys.stream().filter(key -> key.matches(type.getKey())).toList();
             assertThat(ofType).as(type.getKey()).isNotEmpty();
             for (String key : ofType) {
                 byte[] stored = Files.readAllBytes(dir.resolve("bucket").resolve(key));
-                byte[] rewritten = Json.encode(Json.decode(stored, type.getValue()).orElseThrow());
+                byte[] rewritten =
+                        Json.encode(Json.decode(stored, type.getValue()).orElseThrow());
                 assertThat(new String(rewritten, UTF_8)).as(key).isEqualTo(new String(stored, UTF_8).strip());
             }
         }
