@@ -64,7 +64,7 @@ def main() -> None:
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, closing(Fleet(Path(folder, "out"), TOKEN)) as fleet:
         edge = start_fleet(fleet, Path(folder), flags.apps)
-        call(edge, "PATCH", "/v1/cluster", {"rebalance": "off"})
+        subprocess.check_output([LAUNCHER, "cluster", "set", "rebalance=off"], env=fleet.environment())
         Path(folder).chmod(0o755)
         box = Node(fleet, "box", "real", [f"--app-command={shutil.copy(TALKER, folder)}"], pool="real")
         box.launch()
