@@ -29,12 +29,14 @@ import lamplighter.transport.net.Sockets;
 public final class Call implements AutoCloseable {
     public static final int MAX_FRAME_BYTES = 1 << 20;
 
-    private static final byte[] END = new byte[0];
+    private static final Frame END = new Frame(new byte[0], true);
     private static final EventLoop LOOP = EventLoops.create("call", 1).next();
 
     private final Channel channel;
-    private final BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    private record Frame(byte[] bytes, boolean isEnd) {}
 
     /** On the channel's event loop. */
     Call(Channel channel) {
@@ -76,7 +78,7 @@ public final class Call implements AutoCloseable {
      * @throws SocketTimeoutException if no frame came in time. The call goes on.
      */
     public byte[] receive(Duration timeout) throws IOException {
-        byte[] frame;
+        Frame frame;
         try {
             frame = received.poll(timeout.toNanos(), NANOSECONDS);
         } catch (InterruptedException _) {
@@ -85,12 +87,12 @@ public final class Call implements AutoCloseable {
         }
         if (frame == null) {
             throw new SocketTimeoutException("the call's other end does not answer");
-        } else if (frame == END) {
+        } else if (frame.isEnd()) {
             received.add(END);
             throw new EOFException("the call has ended");
         }
         channel.eventLoop().execute(() -> channel.config().setAutoRead(received.isEmpty()));
-        return frame;
+        return frame.bytes();
     }
 
     public <T> T receive(Class<T> type, Duration timeout) throws IOException {
@@ -112,7 +114,7 @@ public final class Call implements AutoCloseable {
     private final class Reader extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-            received.add(ByteBufUtil.getBytes(frame));
+            received.add(new Frame(ByteBufUtil.getBytes(frame), false));
             channel.config().setAutoRead(false);
         }
 
