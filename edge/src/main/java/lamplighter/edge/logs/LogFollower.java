@@ -122,7 +122,7 @@ public final class LogFollower {
                 }
                 return page;
             } catch (ExecutionException e) {
-                throw new IOException(e.getCause().getMessage(), e);
+                throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
             } catch (TimeoutException _) {
                 // The app may have moved meanwhile.
             }

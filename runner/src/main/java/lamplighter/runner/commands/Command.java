@@ -80,7 +80,6 @@ public record Command(String program, @Nullable AppUser user) implements RunKind
 
     private void execute(LiveRun live, List<String> asUser, Map<String, String> variables, boolean logsOutput)
             throws IOException {
-        Run run = live.run();
         var tools = new ArrayList<>(AppLimits.commandLine());
         tools.addAll(asUser);
         if (user != null) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.transport.net.BoxDialer;
@@ -138,7 +139,7 @@ public final class BoxCalls {
         try {
             return opened.join();
         } catch (CompletionException e) {
-            throw new IOException("box " + box.box() + " " + e.getCause().getMessage(), e);
+            throw new IOException("box " + box.box() + " " + Futures.cause(e).getMessage(), e);
         }
     }
 }
