@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.Sealer;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.routing.Decision;
@@ -457,6 +460,21 @@ class HarmfulAppTest extends Incident {
         runFor(5);
         assertThat(heldBack()).isEmpty();
         everythingIsServed();
+    }
+
+    @Test
+    void onceItIsSuspendedItNoLongerCountsAsFailing() {
+        holdBackTheShop();
+
+        complete(fleet.operator()
+                .run(
+                        "apps suspend",
+                        context -> new AppDefinitions(context, new HostChanges(context), Sealer.NONE).suspend(SHOP)));
+        runFor(20);
+
+        assertThat(get()).isEqualTo(new Answer.AppFailed("suspended"));
+        assertThat(status().allWell()).isTrue();
+        assertThat(lost).hasSize(3);
     }
 
     @Test

@@ -32,8 +32,8 @@ import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** From the end of {@code apps suspend} to the start of {@code apps resume}, an app has no run on any box. */
 class SuspensionTest extends Incident {
@@ -72,10 +72,10 @@ class SuspensionTest extends Incident {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"always-on=on", "schedule=* * * * *"})
-    void nothingWakesItUnaskedUntilItIsResumed(String key) {
+    @CsvSource({"always-on, on", "schedule, * * * * *"})
+    void nothingWakesItUnaskedUntilItIsResumed(String key, String value) {
         begin();
-        complete(change(Verb.DEPLOY, Map.of("image", "shop:GOOD", key.split("=")[0], key.split("=")[1])));
+        complete(change(Verb.DEPLOY, Map.of("image", "shop:GOOD", key, value)));
 
         suspend();
         runFor(130);
