@@ -19,7 +19,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 1 | 1 | 75 |
 | [Stores](#stores) | 1 | 3 | 19 |
 | [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 48 |
-| [Placement and starts](#placement-and-starts) | 8 | 0 | 58 |
+| [Placement and starts](#placement-and-starts) | 8 | 0 | 59 |
 | [Leases and failover](#leases-and-failover) | 9 | 2 | 53 |
 
 ## Tests and tools
@@ -759,6 +759,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K53: a pool with a bad link puts off every seal](K53-lossy-pool-puts-off-every-seal.md)
 - [K81: a gap in followed logs is marked in the wrong place](K81-gap-in-logs-is-misplaced.md)
 - [N15: a storm of wakes on shared cores never ends](N15-wake-storm-collapses.md)
+- [The SQLite example's prepare step held up a drain](example-prepare-holds-a-drain.md)
 
 ## Leases and failover
 

@@ -63,6 +63,24 @@ class SqliteExampleIT {
     }
 
     @Test
+    void anAppThatHasSavedNothingLetsItsBoxDrain() {
+        try (var cluster = Cluster.start(dir)) {
+            cluster.ok("cluster", "set", "rebalance=off");
+            cluster.ok("hosts", "add", HOST);
+            box(cluster, "a");
+            Daemon edge = cluster.edge("e");
+            servedBy(edge, "a");
+            Daemon heir = box(cluster, "b");
+            cluster.awaitSettled(2);
+
+            cluster.ok("drain", "a");
+
+            servedBy(edge, "b");
+            heir.awaitLog("app " + HOST + " was prepared");
+        }
+    }
+
+    @Test
     void cachedFilesThatCanBeNeitherReadNorReplacedCostOnlyADownload() throws IOException {
         try (var cluster = Cluster.start(dir)) {
             cluster.ok("hosts", "add", HOST);
