@@ -95,7 +95,8 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [What an agent costs](runtime-footprint.md)
 - [Starts that starved their own agent](starved-agents.md), and [a fleet that is short of CPU](short-of-cpu.md)
 - [An app's output, across boxes](app-output.md)
-- [Apps' output, the access log and usage](logs-and-usage.md)
+- [Each app's usage and health, and the access log](usage-and-health.md)
+- [Apps' output, the access log and usage](logs-and-usage.md), as first built
 
 ## Volumes
 

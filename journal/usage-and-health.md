@@ -69,3 +69,6 @@ One box with the demo app held every app, behind one edge. `wrk` sent Zipf reque
 | 1,000,000 | 22,880 | 52,717; 52,717; 52,717 | 1,021 | 117 kB |
 
 `wrk` hangs up on 32 open requests when it ends, and those that have not reached their app are in no record. No record's id came twice.
+
+With 17,775 apps awake on that box, usage had 9% of the traffic thread's samples in Java, and the box's own survey of its apps 25%. Counting requests had 0.9%.
+The rest is sampling and records, which grow with the apps that are awake: a dense box has 150.
