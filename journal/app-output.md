@@ -42,7 +42,25 @@ Apps' lines have their own room in the log's queue. Otherwise one burst would pu
 
 An early run's output still waits in its pipes, which hold 64 KiB each. A run that fills one loses its head start, and no line.
 
+## Measured
+
+`python3 -m bench.logs --apps N` gives these, with the reference store. The 32 cores had a load of 100 to 140, so they are rough. Each is a median and a worst, in seconds.
+
+| | 40,000 apps | 1,000,000 |
+|---|---|---|
+| From the app's write until `apps logs -f` has printed it, for 400 lines | 0.017; 0.041 | 0.017; 0.055 |
+| `GET logs?since=...` | 0.036; 0.067 | 0.038; 0.076 |
+| `GET logs?last=100`, which first reads the catalog's head | 0.20; 0.72 | 0.20; 0.47 |
+| `apps logs`, with its JVM's start. It reads no catalog. | 1.8; 1.9 | 2.5; 2.7 |
+| A request that writes a million lines | 0.05; 0.07 | 0.06; 0.10 |
+
+In 0.6.1, a request that wrote 10,000 lines to a container's output took 8.4 s. It now takes 0.2 s.
+
+A request that writes nothing meets no new code. With one line for each, the guard's CPU for a request rose from 268 µs in 0.6.1 to 333 µs, while the agent and the edge took about 1,850 µs.
+That is 3%. These are medians of four rounds of 2,000 requests, one at a time, with the two releases taking turns at a load of 70 to 100.
+
 ## Wrong guesses
 
 - That lines outlast every upgrade. A guard with no run gives way to one of the new release, and its lines go with it. The reader is told of the gap.
+- That a retired agent could leave a question to its timeout. An edge's kept connection to it then waited 4 s, and marked a gap for a box that had the lines.
 - That a count would do to match the guard's answers to questions. After an upgrade, the answer to the last agent's question would go to another app's reader. Each question has a random id.

@@ -6,7 +6,6 @@
 
 **Cause.** `LogFollower` put the gap at the head of whichever page it was reading when its edge noticed the other owner.
 
-**Fix.** The cursor holds the generation of the stay that is being read. The gap goes where the lines' own generations jump past it, or after the last line if the app has not run since. It is left
-out if the edge can tell that no other box came between. So an edge that hears of a raised generation later than the box may mark a gap where nothing is missing.
+**Fix.** The edge now [reads the other box too](../app-output.md), so line 3 is not missing. If that box cannot be read, the gap goes where the lines' own generations jump past its stay.
 
-**Test.** `LogFollowerTest.eachGapStandsBetweenTheStaysThatItParts`, and the four after it.
+**Test.** `LogFollowerTest.eachGapStandsBetweenTheStaysThatItParts`, and the tests before and after it.
