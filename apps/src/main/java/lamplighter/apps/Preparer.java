@@ -262,7 +262,6 @@ public final class Preparer {
         if (step != null) {
             return turns.mayPrepare(source, fetching.count(source));
         }
-        if (lamplighter.protocol.warden.placement.X.yield && lane.urgency() != Urgency.ORPHAN && (forOrphans.contains(source) || turns.cores().startsAnOrphan()) && !turns.cores().hasIdle()) return false;
         return turns.cores().mayFetch(source, (lane.urgency() == Urgency.ORPHAN ? forOrphans : fetching).count(source));
     }
 

@@ -94,7 +94,7 @@ final class KeptImages {
                     .filter(digest -> fetched.getOrDefault(digest, false))
                     .forEach(answer.digests()::add);
             if (digests.stream().allMatch(digest -> fetched.getOrDefault(digest, true))
-                    && usage.hasMemoryFor(coming.plus(slot.cost()).plus(lamplighter.protocol.warden.placement.X.a ? new Cost(usage.limits().mebibytes() / 20, 0, 0, 0) : Cost.NONE))) {
+                    && usage.hasMemoryFor(coming.plus(slot.cost()))) {
                 coming = coming.plus(slot.cost());
             } else {
                 answer.refused().add(slot.slot());

@@ -39,7 +39,7 @@ final class StandingHeirs {
     private static final Duration UNANSWERED = Duration.ofSeconds(5);
 
     /** A slot leaves an heir that has refused it for this long, doubled for each earlier refusal. The registry may be down for all. */
-    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(lamplighter.protocol.warden.placement.X.b ? 2 : 10);
+    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(10);
 
     private static final int MOST_DOUBLINGS = 5;
     private static final Duration REFUSAL_COUNTS_FOR = Duration.ofMinutes(30);
@@ -141,7 +141,7 @@ final class StandingHeirs {
                 earlier,
                 (slot, heir) -> refusedAt.getOrDefault(slot, Map.of()).containsKey(heir.number()),
                 Set.copyOf(ready.values()),
-                lamplighter.protocol.warden.placement.X.d ? dealt(true).entrySet().stream().filter(e -> !e.getValue().equals(ready.get(e.getKey())) && !refusedAt.getOrDefault(e.getKey(), Map.of()).containsKey(e.getValue())).count() < 4 : ready.equals(dealt(true)));
+                ready.equals(dealt(true)));
         everDealt.putAll(dealt(true));
         tellHeirs(roster);
     }

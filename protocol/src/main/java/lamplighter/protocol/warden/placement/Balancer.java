@@ -104,7 +104,6 @@ public final class Balancer {
                 }
             } else if (giver == null && taker != null && loads.movedAwake(move.slot())) {
                 intake(taker).inherit(move.slot(), loads.now());
-                if (X.refund) budget = Math.min(1, budget + 1 / restartsAMinute);
             }
         }
         followedEpoch = roster.epoch();

@@ -30,18 +30,12 @@ public final class Dealing {
     private final Roster roster;
     private final Takers anywhere;
     private final Takers elsewhere;
-    private final int[] held;
-
-    private boolean isFilling(Member member) {
-        return 3 * held[roster.indexOf(member.number())] * roster.members().size() < 2 * roster.slots();
-    }
 
     public Dealing(Roster roster, Member owner) {
         this.roster = roster;
         Fitness fitness = Fitness.of(roster, _ -> false);
         Predicate<Member> isOther = member -> member.number() != owner.number();
         List<Member> others = fitness.fit().stream().filter(isOther).toList();
-        held = Shares.byIndex(roster);
         anywhere = new Takers(others, fitness, isOther);
         elsewhere = new Takers(Standbys.outsideThePoolOf(owner, others), fitness, isOther);
     }
@@ -124,8 +118,7 @@ public final class Dealing {
                     : takers.of(constraint).stream()
                             .min(Comparator.comparing((Member heir) -> refused.test(slot, heir))
                                     .thenComparing(heir -> !isPreferred(slot, heir))
-                                    .thenComparing(heir -> X.nobare && isFilling(heir))
-                                    .thenComparing(heir -> !X.nobare && !X.c && mostAreReady && !ready.contains(heir.number()))
+                                    .thenComparing(heir -> mostAreReady && !ready.contains(heir.number()))
                                     .thenComparingLong(heir -> waitAt(heir, 0))
                                     .thenComparingLong(heir -> ~Rendezvous.score(slot, Rendezvous.seed(heir))));
         }
@@ -156,7 +149,7 @@ public final class Dealing {
         /** For how long the starts dealt to the heir would keep its cores busy, but for that much of them. */
         private long waitAt(Member heir, long butMillis) {
             long cores = Math.max(1, heir.profile().capacity().milliCores() / 1000);
-            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores + (X.c && isFilling(heir) ? 1500 : 0);
+            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores;
         }
     }
 }

@@ -29,7 +29,7 @@ final class Intake {
     private static final Duration UNWANTED_AFTER = Duration.ofSeconds(10);
 
     private static final int MOST_FOR_A_CORE = 8;
-    private static final int MOST_UNDER_WAY_FOR_A_CORE = X.fast ? 10 : 4;
+    private static final int MOST_UNDER_WAY_FOR_A_CORE = 4;
     private static final Duration FIRST_REST = Duration.ofMinutes(1);
     private static final int MOST_DOUBLINGS = 6;
 
@@ -40,8 +40,6 @@ final class Intake {
     private int room;
     private LocalTick closedUntil = LocalTick.LONG_AGO;
     private int cores = 1;
-    boolean filling;
-    private LocalTick reviewedAt = LocalTick.LONG_AGO;
 
     /** When half of its cores would be done with the starts that it has been sent. */
     private LocalTick busyUntil = LocalTick.LONG_AGO;
@@ -83,13 +81,11 @@ final class Intake {
         size = seat.doubted ? 1 : Math.clamp(size, seat.proven ? seat.cores() : 1, MOST_FOR_A_CORE * seat.cores());
         boolean takesAnother = isFilling
                 && batch.size() < MOST_UNDER_WAY_FOR_A_CORE * cores
-                && load.usage().starting() <= (X.fast ? 3 : 1) * cores
-                && (X.fast || !now.isBefore(busyUntil));
+                && load.usage().starting() <= cores
+                && !now.isBefore(busyUntil);
         room = isResting(now) || now.isBefore(closedUntil)
                 ? 0
                 : batch.isEmpty() ? size - load.usage().starting() : takesAnother ? 1 : 0;
-        if (X.fast && isFilling && (room > 0 || batch.isEmpty()) && !isResting(now) && !now.isBefore(closedUntil)) { room = Math.max(room, takesAnother ? Math.min(3 * cores, MOST_UNDER_WAY_FOR_A_CORE * cores - batch.size()) : 0); }
-        filling = isFilling; reviewedAt = now;
         sent = batch.isEmpty() ? 0 : sent;
         busyUntil = batch.isEmpty() ? LocalTick.LONG_AGO : busyUntil;
     }
@@ -104,7 +100,7 @@ final class Intake {
     }
 
     boolean isOpen() {
-        return room > 0 && (!X.fast || !filling || busyUntil.isBefore(reviewedAt.plus(Duration.ofMillis(1500))));
+        return room > 0;
     }
 
     /** A slot with more apps than a batch has goes alone. */

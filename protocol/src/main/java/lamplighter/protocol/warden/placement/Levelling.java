@@ -70,7 +70,6 @@ final class Levelling {
             }
             int index = givers.remove();
             Member giver = shares.seats.get(index).member;
-            if (step.isRecovering(giver)) { more = true; continue; }
             Deque<Integer> slots = offers.computeIfAbsent(
                     index,
                     _ -> step.looseSlotsOf(giver)

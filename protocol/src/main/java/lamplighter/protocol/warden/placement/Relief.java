@@ -51,7 +51,6 @@ final class Relief {
                 while (giver.excess(measure, Seat.TARGET) > 0
                         && !step.isOver()
                         && balancer.mayRestart()
- && !step.isRecovering(giver.member)
                         && !balancer.isPassedOver(giver.member)) {
                     List<Need> offers = offers(step, balancer, giver, measure);
                     if (offers.isEmpty()) {
@@ -122,7 +121,7 @@ final class Relief {
         return Stream.concat(hot, loose.stream().sorted().map(placement::need))
                 .filter(need -> need.isAwake() && measure.of(need.cost()) > 0)
                 .sorted(Comparator.comparingDouble((Need need) -> -Math.min(wanted, (double) measure.of(need.cost()))
-                                / (X.quick ? 300 + Seat.startMillis(need.cost()) : need.cost().apps()))
+                                / need.cost().apps())
                         .thenComparingDouble(need -> need.cost().shareOf(giver.limits)))
                 .filter(need -> step.hasTaker(need, takers(step, giver, measure, need)))
                 .limit(MOST_TRIES)
@@ -131,7 +130,7 @@ final class Relief {
                         Math.min(wanted, (double) measure.of(need.cost())) / size
                                 - PASSED_ON_COUNTS * passedOn(step, giver, measure, need)))
                 .sorted(Comparator.comparingDouble(
-                        offer -> -offer.getValue() / (X.quick ? 300 + Seat.startMillis(offer.getKey().cost()) : offer.getKey().cost().apps())))
+                        offer -> -offer.getValue() / offer.getKey().cost().apps()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

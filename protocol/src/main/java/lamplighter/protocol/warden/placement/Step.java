@@ -135,7 +135,6 @@ public final class Step {
     /** Sleeping slots first, and then the least used. */
     Comparator<Integer> cheapestFirst() {
         return Comparator.<Integer>comparingInt(slot -> placement.costOf(slot).apps())
-                .thenComparingLong(slot -> X.quick ? placement.costOf(slot).startMillis() / 250 : 0)
                 .thenComparingInt(placement::perMinute);
     }
 
@@ -166,17 +165,13 @@ public final class Step {
         boolean informed =
                 knows(giver) && (!forBalance || placement.loads.accountsFor(giver, need.slot(), placement.roster));
         if (need.isAwake()) {
-            informed &= knows(taker) && ((X.open && balancer.intake(taker).filling) || !hasOrphans(taker));
+            informed &= knows(taker) && !hasOrphans(taker);
             balancer.intake(taker).take(need, informed && !placement.isIdle(need.slot()), placement.loads.now());
             balancer.restarts(informed && forBalance ? need.cost().apps() : 0);
         }
         // One that is not made is still counted, so that this step's plan is the next one's.
         move(need, among, box, informed ? reason : null);
         return true;
-    }
-
-    boolean isRecovering(Member member) {
-        return X.fast && placement.loads.of(member).recovering();
     }
 
     /** Whether it is starting some, or stands by for a box that has fallen silent. */

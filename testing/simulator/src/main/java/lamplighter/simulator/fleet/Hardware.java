@@ -16,12 +16,10 @@ import lamplighter.simulator.kernel.Timeline;
  * by weight, and a start weighs little unless it is an orphan's. A start takes its memory as it computes, and when none is left the largest run is killed.
  */
 public final class Hardware implements Machine {
-    private static final double START_WEIGHT = Double.parseDouble(System.getProperty("sw", "0.05"));
+    private static final double START_WEIGHT = 0.05;
     private static final double ORPHAN_WEIGHT = 0.25;
     private static final double IDLE_AVERAGED_OVER = 50 * Timeline.MILLISECOND;
     private static final long OVERRUN_SEEN_WITHIN = 20 * Timeline.MILLISECOND;
-
-    final Unpacking layers = new Unpacking(this);
 
     private final Timeline timeline;
     private final BoxSize size;
@@ -37,10 +35,6 @@ public final class Hardware implements Machine {
     Hardware(Timeline timeline, BoxSize size) {
         this.timeline = timeline;
         this.size = size;
-    }
-
-    public void loseLayers() {
-        layers.wipe();
     }
 
     public BoxSize size() {

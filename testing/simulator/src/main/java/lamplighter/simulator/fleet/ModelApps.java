@@ -108,7 +108,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                     resolved.accept(new ImageLookup.Found(latestBuild()));
                 }
                 prepared.add(app.name());
-                traffic.after(random.seconds(0.001, 0.1), () -> ModelApps.this.fetch(app, definition, urgency, ended));
+                traffic.after(random.seconds(0.001, 0.1), () -> ModelApps.this.fetch(app, definition, ended));
             }
 
             @Override
@@ -326,7 +326,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                         || machine.images.contains(imageOf(app, definition)));
     }
 
-    void fetch(AppRef app, Definition definition, Urgency urgency, Consumer<Optional<String>> failure) {
+    void fetch(AppRef app, Definition definition, Consumer<Optional<String>> failure) {
         if (hasImage(app, definition)) {
             failure.accept(Optional.empty());
             return;
@@ -338,17 +338,9 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
                 failure.accept(Optional.of("the registry does not answer"));
                 return;
             }
-            Runnable store = () -> {
-                machine.images.add(imageOf(app, definition));
-                failure.accept(
-                        hasImage(app, definition) ? Optional.empty() : Optional.of("the registry has no such image"));
-            };
-            List<Registry.Layer> layers = registry.layersOf(app.name());
-            if (layers.isEmpty()) {
-                store.run();
-            } else {
-                machine.hardware().layers.unpack(layers, urgency, () -> traffic.execute(store));
-            }
+            machine.images.add(imageOf(app, definition));
+            failure.accept(
+                    hasImage(app, definition) ? Optional.empty() : Optional.of("the registry has no such image"));
         });
     }
 

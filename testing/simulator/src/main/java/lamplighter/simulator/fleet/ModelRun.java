@@ -307,7 +307,7 @@ final class ModelRun implements AppRun {
     private void fetch() {
         fetching = true;
         listener.heldBack(true);
-        apps.fetch(ref, definition, Urgency.WANTED, failure -> {
+        apps.fetch(ref, definition, failure -> {
             if (failure.isPresent()) {
                 mayMove();
                 exit(Exit.UNAVAILABLE, failure.get());

@@ -1,7 +1,5 @@
 package lamplighter.simulator.fleet;
 
-import java.util.function.Function;
-import java.util.List;
 import java.time.Duration;
 import lamplighter.simulator.kernel.Timeline;
 
@@ -11,11 +9,6 @@ public final class Registry {
     private long awayUntil;
     private long slowUntil;
     private Duration extra = Duration.ZERO;
-
-    private Function<String, List<Layer>> layers = _ -> List.of();
-
-    /** @param cpu what it takes to unpack */
-    public record Layer(String name, Duration cpu) {}
 
     Registry(Timeline timeline) {
         this.timeline = timeline;
@@ -30,15 +23,6 @@ public final class Registry {
     public void slow(Duration more, Duration length) {
         extra = more;
         slowUntil = timeline.now() + length.toNanos();
-    }
-
-    /** @param ofApp those of each app's image, by its name. Until this is called, a fetch needs no core. */
-    public void haveLayers(Function<String, List<Layer>> ofApp) {
-        layers = ofApp;
-    }
-
-    List<Layer> layersOf(String app) {
-        return layers.apply(app);
     }
 
     boolean isAway() {
