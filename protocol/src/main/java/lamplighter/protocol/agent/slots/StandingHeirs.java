@@ -44,6 +44,9 @@ final class StandingHeirs {
     private static final int MOST_DOUBLINGS = 5;
     private static final Duration REFUSAL_COUNTS_FOR = Duration.ofMinutes(30);
 
+    /** No slot changes its heir just to even them out while so many wait for their images. */
+    private static final int MOST_AWAITED = 4;
+
     /** In one slot. Less busy apps fetch their images when they fail over. */
     private static final int MOST_IMAGES = 256;
 
@@ -140,10 +143,17 @@ final class StandingHeirs {
                 costs,
                 earlier,
                 (slot, heir) -> refusedAt.getOrDefault(slot, Map.of()).containsKey(heir.number()),
-                Set.copyOf(ready.values()),
-                ready.equals(dealt(true)));
+                awaitedFetches() < MOST_AWAITED);
         everDealt.putAll(dealt(true));
         tellHeirs(roster);
+    }
+
+    /** A slot that its heir has refused awaits nothing. One that is too large for all is refused for ever. */
+    private long awaitedFetches() {
+        return dealt(true).entrySet().stream()
+                .filter(heir -> !heir.getValue().equals(ready.get(heir.getKey()))
+                        && !refusedAt.getOrDefault(heir.getKey(), Map.of()).containsKey(heir.getValue()))
+                .count();
     }
 
     void heard(int heir, HeirNote.Keeping answer) {

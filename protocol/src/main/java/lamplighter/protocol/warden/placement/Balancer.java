@@ -25,7 +25,7 @@ import lamplighter.protocol.state.roster.Roster;
  * starts with none of that, and loses only a little time.
  */
 public final class Balancer {
-    /** The restarts that balance may cost each minute: this share of the apps that are awake, or the number below. */
+    /** The restarts that balance may cost each minute: this share of the apps that are awake, or the number below. Each orphaned slot adds one. */
     private static final double RESTARTS_A_MINUTE = 0.1;
 
     private static final int LEAST_RESTARTS_A_MINUTE = 30;
@@ -104,6 +104,8 @@ public final class Balancer {
                 }
             } else if (giver == null && taker != null && loads.movedAwake(move.slot())) {
                 intake(taker).inherit(move.slot(), loads.now());
+                // The dead box's successor needs as many moves, or the rest would fill up over many deaths.
+                budget = Math.min(1, budget + 1 / restartsAMinute);
             }
         }
         followedEpoch = roster.epoch();

@@ -1,5 +1,7 @@
 package lamplighter.protocol.warden.placement;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,14 @@ public final class Dealing {
     /** A slot changes its heir only to have a core to itself, or to start this much sooner. */
     private static final long WORTH_A_FETCH_MILLIS = 500;
 
+    /** What an heir that is still being filled counts as having been dealt. It may lack the base layers, and its core starts other apps. */
+    private static final long FILLING_MILLIS = 1500;
+
+    /** Of its share of the slots, under which a box is being filled. */
+    private static final double FILLED = 2 / 3.0;
+
     private final Roster roster;
+    private final Set<Integer> filling;
     private final Takers anywhere;
     private final Takers elsewhere;
 
@@ -36,8 +45,19 @@ public final class Dealing {
         Fitness fitness = Fitness.of(roster, _ -> false);
         Predicate<Member> isOther = member -> member.number() != owner.number();
         List<Member> others = fitness.fit().stream().filter(isOther).toList();
+        filling = fillingIn(roster);
         anywhere = new Takers(others, fitness, isOther);
         elsewhere = new Takers(Standbys.outsideThePoolOf(owner, others), fitness, isOther);
+    }
+
+    private static Set<Integer> fillingIn(Roster roster) {
+        int[] held = Shares.byIndex(roster);
+        double perWeight = roster.slots() / roster.members().stream().mapToDouble(member -> member.profile().weight()).sum();
+        return roster.members().stream()
+                .filter(member -> roster.settings().rebalance()
+                        && held[roster.indexOf(member.number())] + 1 < FILLED * perWeight * member.profile().weight())
+                .map(Member::number)
+                .collect(toSet());
     }
 
     public long epoch() {
@@ -56,14 +76,12 @@ public final class Dealing {
      *
      * @param earlier the same, as last dealt. A slot that is left out of it is dealt afresh.
      * @param refused whether a member has lately refused a slot
-     * @param ready the numbers of the heirs that have images of this owner's
      * @param evenOut whether one slot may leave an heir that has too much, as after a join
      */
     public SortedMap<Integer, Integer> deal(
             SortedMap<Integer, Cost> awake,
             Map<Integer, Integer> earlier,
             BiPredicate<Integer, Member> refused,
-            Set<Integer> ready,
             boolean evenOut) {
         var deal = new Deal(awake, refused);
         earlier.forEach((slot, heir) -> {
@@ -74,7 +92,7 @@ public final class Dealing {
         awake.keySet().stream()
                 .filter(slot -> !deal.heirs.containsKey(slot))
                 .sorted(Comparator.comparingLong(deal::millisOf).reversed())
-                .forEach(slot -> deal.best(slot, ready).ifPresent(heir -> deal.give(slot, heir.number())));
+                .forEach(slot -> deal.best(slot).ifPresent(heir -> deal.give(slot, heir.number())));
         if (evenOut) {
             deal.evenOut();
         }
@@ -105,20 +123,14 @@ public final class Dealing {
             millisByHeir.merge(heir, millisOf(slot), Long::sum);
         }
 
-        /**
-         * A box that has just come with an empty disk needs many seconds for the base layers. So where most takers are ready for other slots, a
-         * slot with no heir goes to one of those. The rest get theirs by {@link #evenOut}, while the last heir still has the images.
-         */
-        Optional<Member> best(int slot, Set<Integer> ready) {
+        Optional<Member> best(int slot) {
             Constraint constraint = roster.classOf(slot).constraint();
             Takers takers = takersOf(constraint);
-            boolean mostAreReady = 2 * ready.size() > takers.of(constraint).size();
             return !takers.areEligible(constraint)
                     ? Optional.empty()
                     : takers.of(constraint).stream()
                             .min(Comparator.comparing((Member heir) -> refused.test(slot, heir))
                                     .thenComparing(heir -> !isPreferred(slot, heir))
-                                    .thenComparing(heir -> mostAreReady && !ready.contains(heir.number()))
                                     .thenComparingLong(heir -> waitAt(heir, 0))
                                     .thenComparingLong(heir -> ~Rendezvous.score(slot, Rendezvous.seed(heir))));
         }
@@ -128,7 +140,7 @@ public final class Dealing {
             heirs.keySet().stream()
                     .filter(slot -> waitOf(slot) > 0)
                     .max(Comparator.comparingLong(this::waitOf))
-                    .ifPresent(slot -> best(slot, Set.of())
+                    .ifPresent(slot -> best(slot)
                             .filter(heir -> !refused.test(slot, heir))
                             .filter(heir ->
                                     waitAt(heir, 0) == 0 || waitAt(heir, 0) + WORTH_A_FETCH_MILLIS < waitOf(slot))
@@ -149,7 +161,7 @@ public final class Dealing {
         /** For how long the starts dealt to the heir would keep its cores busy, but for that much of them. */
         private long waitAt(Member heir, long butMillis) {
             long cores = Math.max(1, heir.profile().capacity().milliCores() / 1000);
-            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores;
+            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores + (filling.contains(heir.number()) ? FILLING_MILLIS : 0);
         }
     }
 }

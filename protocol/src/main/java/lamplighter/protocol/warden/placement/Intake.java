@@ -15,7 +15,7 @@ import lamplighter.protocol.state.roster.Roster;
  * started. Batches grow while starts are quick, and shrink when they are slow. A box on which no app has answered gets one app.
  *
  * <p>A container's move takes seconds in which its taker's core idles, so its batches never grow. A box that is well under its due is
- * therefore sent more while those are on their way, for half of its cores. See journal/kernel-locks.md.
+ * therefore sent more while those are on their way, for half of its cores. See journal/many-deaths.md.
  *
  * <p>A box on which apps do not start rests, and is then tried with one app again. Each relapse doubles the rest.
  */
@@ -29,7 +29,11 @@ final class Intake {
     private static final Duration UNWANTED_AFTER = Duration.ofSeconds(10);
 
     private static final int MOST_FOR_A_CORE = 8;
-    private static final int MOST_UNDER_WAY_FOR_A_CORE = 4;
+    private static final int MOST_EXTRA_A_STEP = 3;
+    private static final int MOST_UNDER_WAY_FOR_A_CORE = 10;
+
+    /** About the time between two steps that make moves. A box that is filling is sent the starts for that long at once. */
+    private static final Duration AHEAD = Duration.ofMillis(1500);
     private static final Duration FIRST_REST = Duration.ofMinutes(1);
     private static final int MOST_DOUBLINGS = 6;
 
@@ -38,6 +42,11 @@ final class Intake {
     private int sent;
     private int size = 1;
     private int room;
+
+    /** For apps beyond the batch, as far as their starts begin before {@link #horizon}. */
+    private int extraRoom;
+
+    private LocalTick horizon = LocalTick.LONG_AGO;
     private LocalTick closedUntil = LocalTick.LONG_AGO;
     private int cores = 1;
 
@@ -79,13 +88,11 @@ final class Intake {
             }
         }
         size = seat.doubted ? 1 : Math.clamp(size, seat.proven ? seat.cores() : 1, MOST_FOR_A_CORE * seat.cores());
-        boolean takesAnother = isFilling
-                && batch.size() < MOST_UNDER_WAY_FOR_A_CORE * cores
-                && load.usage().starting() <= cores
-                && !now.isBefore(busyUntil);
-        room = isResting(now) || now.isBefore(closedUntil)
-                ? 0
-                : batch.isEmpty() ? size - load.usage().starting() : takesAnother ? 1 : 0;
+        boolean isClosed = isResting(now) || now.isBefore(closedUntil);
+        boolean takesMore = isFilling && seat.arrivingMillis() <= AHEAD.toMillis() * cores;
+        room = isClosed || !batch.isEmpty() ? 0 : size - load.usage().starting();
+        extraRoom = isClosed || !takesMore ? 0 : Math.min(MOST_EXTRA_A_STEP * cores, MOST_UNDER_WAY_FOR_A_CORE * cores - batch.size());
+        horizon = now.plus(AHEAD);
         sent = batch.isEmpty() ? 0 : sent;
         busyUntil = batch.isEmpty() ? LocalTick.LONG_AGO : busyUntil;
     }
@@ -100,12 +107,12 @@ final class Intake {
     }
 
     boolean isOpen() {
-        return room > 0;
+        return room > 0 || (extraRoom > 0 && busyUntil.isBefore(horizon));
     }
 
     /** A slot with more apps than a batch has goes alone. */
     boolean takes(Need need) {
-        return isOpen() && (sent == 0 || need.cost().apps() <= room);
+        return isOpen() && (sent == 0 || need.cost().apps() <= Math.max(1, room));
     }
 
     /** @param awaited false if the move is only planned, or its apps are too idle to be started again */
@@ -118,6 +125,7 @@ final class Intake {
         }
         sent += need.cost().apps();
         room -= need.cost().apps();
+        extraRoom -= need.cost().apps();
     }
 
     /** The box gets no other apps until those of this slot have started. */

@@ -70,6 +70,10 @@ final class Levelling {
             }
             int index = givers.remove();
             Member giver = shares.seats.get(index).member;
+            if (!step.mayGive(giver)) {
+                more = true;
+                continue;
+            }
             Deque<Integer> slots = offers.computeIfAbsent(
                     index,
                     _ -> step.looseSlotsOf(giver)

@@ -47,6 +47,9 @@ public final class Placement {
     /** About what it takes to fetch an image. */
     private static final long A_FETCH_MILLIS = 4000;
 
+    private static final long A_HANDOVER_MILLIS = 300;
+    private static final int ONE_A_SECOND = 60;
+
     /** In a large fleet, an orphan weighs about this many boxes, those that it ranks highest, and the rest only if none will do. */
     private static final int ENOUGH_TO_CHOOSE_FROM = 64;
 
@@ -358,6 +361,12 @@ public final class Placement {
     int perMinute(int slot) {
         SlotLoad load = bySlot[slot];
         return load == null ? 0 : load.perMinute();
+    }
+
+    /** What a move costs: the time that its apps are away, for their own visitors and for those of the next move, which waits for the core. */
+    double burdenOf(int slot, Cost cost) {
+        return (double) (perMinute(slot) + ONE_A_SECOND)
+                * (cost.startMillis() + A_HANDOVER_MILLIS * cost.apps());
     }
 
     boolean isIdle(int slot) {

@@ -1,5 +1,6 @@
 package lamplighter.protocol.warden.placement;
 
+import java.util.function.ToDoubleFunction;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -16,8 +17,8 @@ import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Measure;
 
 /**
- * Takes load off the boxes that are over their {@linkplain Seat#LIMIT limit}, until they are back at their target, with as few
- * restarts as it can. A move must leave the taker better off than the giver was, so moves come to an end. See
+ * Takes load off the boxes that are over their {@linkplain Seat#LIMIT limit}, until they are back at their target, with as little
+ * harm as it can. A move must leave the taker better off than the giver was, so moves come to an end. See
  * journal/balance-and-churn.md.
  */
 final class Relief {
@@ -51,6 +52,7 @@ final class Relief {
                 while (giver.excess(measure, Seat.TARGET) > 0
                         && !step.isOver()
                         && balancer.mayRestart()
+ && step.mayGive(giver.member)
                         && !balancer.isPassedOver(giver.member)) {
                     List<Need> offers = offers(step, balancer, giver, measure);
                     if (offers.isEmpty()) {
@@ -117,11 +119,13 @@ final class Relief {
                         .filter(balancer::maySplit)
                         .map(ref -> placement.need(app.slot()).only(ref, app.cost()))
                         .stream());
+        // Any app frees memory, so one that is soon back will do. CPU goes with traffic, which is best moved in few pieces.
+        ToDoubleFunction<Need> price = need -> measure == Measure.MEMORY ? placement.burdenOf(need.slot(), need.cost()) : need.cost().apps();
         double wanted = giver.excess(measure, Seat.TARGET) * size;
         return Stream.concat(hot, loose.stream().sorted().map(placement::need))
                 .filter(need -> need.isAwake() && measure.of(need.cost()) > 0)
                 .sorted(Comparator.comparingDouble((Need need) -> -Math.min(wanted, (double) measure.of(need.cost()))
-                                / need.cost().apps())
+                                / price.applyAsDouble(need))
                         .thenComparingDouble(need -> need.cost().shareOf(giver.limits)))
                 .filter(need -> step.hasTaker(need, takers(step, giver, measure, need)))
                 .limit(MOST_TRIES)
@@ -130,7 +134,7 @@ final class Relief {
                         Math.min(wanted, (double) measure.of(need.cost())) / size
                                 - PASSED_ON_COUNTS * passedOn(step, giver, measure, need)))
                 .sorted(Comparator.comparingDouble(
-                        offer -> -offer.getValue() / offer.getKey().cost().apps()))
+                        offer -> -offer.getValue() / price.applyAsDouble(offer.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -132,10 +132,10 @@ public final class Step {
         return slotsOf(member).filter(slot -> !stuck.contains(slot) && !balancer.isPinned(slot));
     }
 
-    /** Sleeping slots first, and then the least used. */
+    /** Sleeping slots first, and then those that start soonest and are used least. */
     Comparator<Integer> cheapestFirst() {
         return Comparator.<Integer>comparingInt(slot -> placement.costOf(slot).apps())
-                .thenComparingInt(placement::perMinute);
+                .thenComparingDouble(slot -> placement.burdenOf(slot, placement.costOf(slot)));
     }
 
     /** Whether any box is wanted for the need, now or later. */
@@ -172,6 +172,11 @@ public final class Step {
         // One that is not made is still counted, so that this step's plan is the next one's.
         move(need, among, box, informed ? reason : null);
         return true;
+    }
+
+    /** No slot leaves a box that has orphans to start, and a move that is planned from it would hold up its taker for nothing. */
+    boolean mayGive(Member member) {
+        return !placement.loads.of(member).recovering();
     }
 
     /** Whether it is starting some, or stands by for a box that has fallen silent. */

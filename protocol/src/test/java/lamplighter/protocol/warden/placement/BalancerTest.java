@@ -167,6 +167,33 @@ class BalancerTest {
     }
 
     @Test
+    void butDeathsEarnAsManyAsTheyOrphan() {
+        var fleet = new ModelFleet(placed(12, 360));
+        IntStream.range(0, 360).forEach(slot -> fleet.run(slot, 30, 2).startMillis = 300);
+
+        for (int box = 1; box <= 12; box++) {
+            fleet.change(leaving(fleet.roster, List.of(fleet.roster.member(box))));
+            fleet.change(joining(List.of(member(12 + box, fleet.roster.epoch() + 1, 1))));
+            fleet.runFor(20);
+        }
+        fleet.runFor(40);
+
+        assertThat(fleet.busiestOverMean(Measure.MEMORY)).isLessThan(1.15);
+        assertThat(fleet.uses(Measure.APPS).getMin()).isGreaterThanOrEqualTo(25);
+    }
+
+    @Test
+    void aNewBoxIsSentTheAppsThatStartSoonest() {
+        var fleet = new ModelFleet(placed(3, 120));
+        IntStream.range(0, 120).forEach(slot -> fleet.run(slot, 30, 2).startMillis = slot % 2 == 0 ? 3000 : 300);
+
+        fleet.change(joining(List.of(member(4, 4, 1))));
+        fleet.runFor(120);
+
+        assertThat(fleet.appsOn(4)).hasSizeGreaterThanOrEqualTo(25).allMatch(app -> app.startMillis == 300);
+    }
+
+    @Test
     void anAppThatFailsOnANewBoxGoesBackAndTheBoxIsTriedAgainLater() {
         var fleet = new ModelFleet(placed(6, 120));
         IntStream.range(0, 120).forEach(slot -> fleet.run(slot, 30, 5));
