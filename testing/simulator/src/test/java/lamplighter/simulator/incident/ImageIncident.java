@@ -25,10 +25,14 @@ abstract class ImageIncident extends Incident {
     final List<String> failures = new ArrayList<>();
     double longestWait;
 
+    static final AppCost USUAL = new AppCost(16, seconds(0.2), ZERO, ZERO, seconds(2));
+
+    /** A test may change it before the fleet opens. */
+    Workload workload = new Workload(_ -> USUAL, _ -> new BoxSize(1, 1000), FOR_GOOD);
+
     void openWithImages(int boxes, int apps, int slots, Settings settings) {
         build(FleetSpec.of(boxes, 2, apps, slots, settings, Set.of()));
-        var cost = new AppCost(16, seconds(0.2), ZERO, ZERO, seconds(2));
-        fleet.setWorkload(new Workload(_ -> cost, _ -> new BoxSize(1, 1000), FOR_GOOD));
+        fleet.setWorkload(workload);
         fleet.waitForTakers();
         fleet.open();
         runFor(20);

@@ -1,5 +1,8 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.simulator.fleet.Workload;
+import lamplighter.simulator.fleet.BoxSize;
+import lamplighter.simulator.fleet.AppCost;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,6 +162,48 @@ class StandingHeirsTest extends ImageIncident {
         runFor(90);
 
         assertThat(failOver(List.of(owner()))).hasSize(6).doesNotHaveDuplicates();
+    }
+
+    /** Only the first box has room for the shop, so its slot never has an heir that is ready. */
+    @Test
+    void evenFromAnOwnerWithAnAppThatEveryHeirRefuses() {
+        workload = new Workload(
+                app -> app.equals(SHOP) ? USUAL.withMebibytes(2000) : USUAL,
+                box -> new BoxSize(1, box == 0 ? 4000 : 1000),
+                FOR_GOOD);
+        openWithImages(3, 18, 18, Settings.DEFAULT.withRebalance(false));
+        String otherPool = allBut(owner()).getFirst().pool();
+        IntStream.range(0, 8).forEach(_ -> fleet.addBox(otherPool, 1));
+        runFor(90);
+
+        BoxMachine victim = owner();
+        List<String> others = runsOn(victim).stream()
+                .map(run -> run.app().name())
+                .filter(app -> !app.equals(SHOP))
+                .toList();
+        victim.powerOff();
+        runFor(11);
+
+        assertThat(others.stream().map(this::boxOf)).hasSizeGreaterThan(3).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/young-run-does-not-start-early.md", withExceptions = AssertionError.class)
+    void aSlowStartIsHiddenInTheLeaseAtASecondDeathToo() {
+        workload = new Workload(
+                _ -> new AppCost(16, seconds(3), seconds(3), seconds(0), seconds(0.5)), workload.sizes(), FOR_GOOD);
+        openWithImages(9, 9, 9, Settings.DEFAULT);
+        owner().powerOff();
+        runFor(12);
+
+        owner().powerOff();
+        long diedAt = fleet.world().now();
+        runFor(5);
+        while (!(get() instanceof Answer.Served)) {
+            runFor(0.1);
+        }
+
+        assertThat(secondsSince(diedAt)).isLessThan(6 + 5);
     }
 
     @Test
