@@ -24,6 +24,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Signed receipts: a relayed roster, and the claim on a seal](receipts.md)
 - [Starting orphans while the lease runs out](early-runs.md)
 - [Why the container fleet's heirs stood still](kernel-locks.md)
+- [A fleet that loses a box every 15 s](many-deaths.md)
 - [An independent test of early runs](early-runs-tested.md)
 - [Claims that come late](late-claims.md)
 - [Releasing a slot through the beat](release-through-the-beat.md)

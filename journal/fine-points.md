@@ -210,7 +210,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 ### What moves a running app
 
-- A move restarts an awake app, so balancing is cautious. It moves at most a tenth of the awake apps each minute, or 30 in a small fleet, and sends a box apps only as fast as it starts them. It cuts no request, leaves a box alone while that has a dead box's apps to start, and waits while the bucket throttles.
+- A move restarts an awake app, so balancing is cautious. It moves at most a tenth of the awake apps each minute, or 30 in a small fleet, plus one for each orphaned slot, and sends a box apps only as fast as it starts them. It cuts no request, leaves a box alone while that has a dead box's apps to start, and waits while the bucket throttles.
 
 ## The API
 

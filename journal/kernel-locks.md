@@ -83,7 +83,7 @@ half of the boxes filled to 91%, and orphans then landed ten at a time on the fe
 
 A box that is well under its due is now sent one app after another, as fast as half of its cores could start them, with four for each core on their way. Larger batches were not built, since their starts would queue while visitors wait.
 In the simulator an empty box had 16 or more of its 20 apps after 45 s, where it had had 7. In one run of eight real boxes, a replacement was level by memory 70 s after it joined. The long run has not been repeated.
-Balancing still restarts at most a tenth of the apps a minute, which is 90 there.
+Balancing still restarts at most a tenth of the apps a minute, which is 90 there. [A later page](many-deaths.md) goes on from here.
 
 ## At the peak
 

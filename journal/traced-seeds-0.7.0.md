@@ -56,7 +56,7 @@ For 115, giving up the turn when the image is found missing lost on paper: each 
 A pair now also needs room for both to turn out false, and none of the 20 fails.
 
 **Not fixed.** In other timings than their own, three tests of `EarlyNoticeTest` failed before these changes too. Only one was traced: a box that had paused for 2 s read an edge's old complaint 12 ms before that edge
-said that it reached the box again. It took itself for unreachable, and handed all its apps over.
+said that it reached the box again. It took itself for unreachable, and handed all its apps over. That one has [since been mended](many-deaths.md#a-starved-box).
 
 **Planted bugs,** at 0f979220. Only seven were hunted.
 

@@ -20,7 +20,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Stores](#stores) | 1 | 3 | 19 |
 | [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 48 |
 | [Placement and starts](#placement-and-starts) | 8 | 0 | 59 |
-| [Leases and failover](#leases-and-failover) | 9 | 2 | 53 |
+| [Leases and failover](#leases-and-failover) | 10 | 2 | 53 |
 
 ## Tests and tools
 
@@ -774,6 +774,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K72: a huge fleet with no edge congests the bucket (open)](K72-huge-fleet-with-no-edge-congests-the-bucket.md)
 - [N23: a commit that hangs on one key keeps its slot (partly open)](N23-one-key-hangs.md)
 - [Heirs that die in turn on a long lease miss the 60 s (narrowed)](heirs-die-in-turn-on-a-long-lease.md)
+- [An app that has only just started does not start early (open)](young-run-does-not-start-early.md)
 
 **Limits**
 

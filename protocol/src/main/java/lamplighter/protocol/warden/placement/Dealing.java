@@ -52,10 +52,14 @@ public final class Dealing {
 
     private static Set<Integer> fillingIn(Roster roster) {
         int[] held = Shares.byIndex(roster);
-        double perWeight = roster.slots() / roster.members().stream().mapToDouble(member -> member.profile().weight()).sum();
+        double perWeight = roster.slots()
+                / roster.members().stream()
+                        .mapToDouble(member -> member.profile().weight())
+                        .sum();
         return roster.members().stream()
                 .filter(member -> roster.settings().rebalance()
-                        && held[roster.indexOf(member.number())] + 1 < FILLED * perWeight * member.profile().weight())
+                        && held[roster.indexOf(member.number())] + 1
+                                < FILLED * perWeight * member.profile().weight())
                 .map(Member::number)
                 .collect(toSet());
     }
@@ -161,7 +165,8 @@ public final class Dealing {
         /** For how long the starts dealt to the heir would keep its cores busy, but for that much of them. */
         private long waitAt(Member heir, long butMillis) {
             long cores = Math.max(1, heir.profile().capacity().milliCores() / 1000);
-            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores + (filling.contains(heir.number()) ? FILLING_MILLIS : 0);
+            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores
+                    + (filling.contains(heir.number()) ? FILLING_MILLIS : 0);
         }
     }
 }

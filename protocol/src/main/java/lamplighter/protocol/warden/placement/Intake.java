@@ -34,6 +34,7 @@ final class Intake {
 
     /** About the time between two steps that make moves. A box that is filling is sent the starts for that long at once. */
     private static final Duration AHEAD = Duration.ofMillis(1500);
+
     private static final Duration FIRST_REST = Duration.ofMinutes(1);
     private static final int MOST_DOUBLINGS = 6;
 
@@ -91,7 +92,9 @@ final class Intake {
         boolean isClosed = isResting(now) || now.isBefore(closedUntil);
         boolean takesMore = isFilling && seat.arrivingMillis() <= AHEAD.toMillis() * cores;
         room = isClosed || !batch.isEmpty() ? 0 : size - load.usage().starting();
-        extraRoom = isClosed || !takesMore ? 0 : Math.min(MOST_EXTRA_A_STEP * cores, MOST_UNDER_WAY_FOR_A_CORE * cores - batch.size());
+        extraRoom = isClosed || !takesMore
+                ? 0
+                : Math.min(MOST_EXTRA_A_STEP * cores, MOST_UNDER_WAY_FOR_A_CORE * cores - batch.size());
         horizon = now.plus(AHEAD);
         sent = batch.isEmpty() ? 0 : sent;
         busyUntil = batch.isEmpty() ? LocalTick.LONG_AGO : busyUntil;

@@ -365,8 +365,7 @@ public final class Placement {
 
     /** What a move costs: the time that its apps are away, for their own visitors and for those of the next move, which waits for the core. */
     double burdenOf(int slot, Cost cost) {
-        return (double) (perMinute(slot) + ONE_A_SECOND)
-                * (cost.startMillis() + A_HANDOVER_MILLIS * cost.apps());
+        return (double) (perMinute(slot) + ONE_A_SECOND) * (cost.startMillis() + A_HANDOVER_MILLIS * cost.apps());
     }
 
     boolean isIdle(int slot) {

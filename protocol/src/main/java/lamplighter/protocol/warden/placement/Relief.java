@@ -1,6 +1,5 @@
 package lamplighter.protocol.warden.placement;
 
-import java.util.function.ToDoubleFunction;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.state.app.Constraint;
@@ -52,7 +52,7 @@ final class Relief {
                 while (giver.excess(measure, Seat.TARGET) > 0
                         && !step.isOver()
                         && balancer.mayRestart()
- && step.mayGive(giver.member)
+                        && step.mayGive(giver.member)
                         && !balancer.isPassedOver(giver.member)) {
                     List<Need> offers = offers(step, balancer, giver, measure);
                     if (offers.isEmpty()) {
@@ -119,13 +119,16 @@ final class Relief {
                         .filter(balancer::maySplit)
                         .map(ref -> placement.need(app.slot()).only(ref, app.cost()))
                         .stream());
-        // Any app frees memory, so one that is soon back will do. CPU goes with traffic, which is best moved in few pieces.
-        ToDoubleFunction<Need> price = need -> measure == Measure.MEMORY ? placement.burdenOf(need.slot(), need.cost()) : need.cost().apps();
+        // Any app frees memory, so one that is soon back will do. CPU goes with traffic, which is best moved in few
+        // pieces.
+        ToDoubleFunction<Need> price = need -> measure == Measure.MEMORY
+                ? placement.burdenOf(need.slot(), need.cost())
+                : need.cost().apps();
         double wanted = giver.excess(measure, Seat.TARGET) * size;
         return Stream.concat(hot, loose.stream().sorted().map(placement::need))
                 .filter(need -> need.isAwake() && measure.of(need.cost()) > 0)
-                .sorted(Comparator.comparingDouble((Need need) -> -Math.min(wanted, (double) measure.of(need.cost()))
-                                / price.applyAsDouble(need))
+                .sorted(Comparator.comparingDouble((Need need) ->
+                                -Math.min(wanted, (double) measure.of(need.cost())) / price.applyAsDouble(need))
                         .thenComparingDouble(need -> need.cost().shareOf(giver.limits)))
                 .filter(need -> step.hasTaker(need, takers(step, giver, measure, need)))
                 .limit(MOST_TRIES)
@@ -133,8 +136,7 @@ final class Relief {
                         need,
                         Math.min(wanted, (double) measure.of(need.cost())) / size
                                 - PASSED_ON_COUNTS * passedOn(step, giver, measure, need)))
-                .sorted(Comparator.comparingDouble(
-                        offer -> -offer.getValue() / price.applyAsDouble(offer.getKey())))
+                .sorted(Comparator.comparingDouble(offer -> -offer.getValue() / price.applyAsDouble(offer.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -1,8 +1,5 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.simulator.fleet.Workload;
-import lamplighter.simulator.fleet.BoxSize;
-import lamplighter.simulator.fleet.AppCost;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,8 +12,11 @@ import java.util.stream.IntStream;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.BoxSize;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
