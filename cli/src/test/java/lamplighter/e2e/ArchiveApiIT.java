@@ -66,8 +66,13 @@ class ArchiveApiIT {
     private Socket beginImport() throws IOException {
         var socket = new Socket();
         socket.connect(HostPort.parse(edge.admin()).resolve());
-        String head = "POST /v1/volumes/wiki/import?allow_empty=true HTTP/1.1\r\nAuthorization: Bearer panel\r\n"
-                + "Expect: 100-continue\r\nContent-Length: 20480\r\n\r\n";
+        String head = """
+                POST /v1/volumes/wiki/import?allow_empty=true HTTP/1.1\r
+                Authorization: Bearer panel\r
+                Expect: 100-continue\r
+                Content-Length: 20480\r
+                \r
+                """;
         socket.getOutputStream().write(head.getBytes(US_ASCII));
         assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).isEqualTo("HTTP/1.1 100");
         socket.getOutputStream().write(new byte[10240]);

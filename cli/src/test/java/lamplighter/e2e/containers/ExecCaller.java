@@ -11,9 +11,11 @@ import java.net.http.WebSocketHandshakeException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
 import lamplighter.protocol.kernel.Json;
@@ -24,7 +26,7 @@ final class ExecCaller implements WebSocket.Listener, AutoCloseable {
 
     private static final HttpClient HTTP = HttpClient.newHttpClient();
 
-    private final StringBuffer output = new StringBuffer();
+    private final Queue<CharSequence> output = new ConcurrentLinkedQueue<>();
     private final StringBuilder text = new StringBuilder();
     private final CompletableFuture<String> end = new CompletableFuture<>();
     private final CompletableFuture<WebSocket> socket;
@@ -58,7 +60,7 @@ final class ExecCaller implements WebSocket.Listener, AutoCloseable {
     }
 
     String output() {
-        return output.toString();
+        return String.join("", output);
     }
 
     ExecCaller awaitOutput(String part) {
@@ -84,7 +86,7 @@ final class ExecCaller implements WebSocket.Listener, AutoCloseable {
             isWithinMessage = true;
         }
         isWithinMessage &= !isLast;
-        output.append(UTF_8.decode(data));
+        output.add(UTF_8.decode(data));
         from.request(1);
         return null;
     }
