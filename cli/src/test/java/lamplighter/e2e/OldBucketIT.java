@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Converts each of {@code testing/buckets}, and serves it. */
 class OldBucketIT {
-    private static final Path BUCKETS = Path.of(System.getProperty("lamplighter.launcher"))
+    static final Path BUCKETS = Path.of(System.getProperty("lamplighter.launcher"))
             .resolveSibling("../testing/buckets")
             .normalize();
 

@@ -71,7 +71,6 @@ class DialOutTest extends Incident {
 
         double listening = meanDarkTime(settings, agentAlone, false);
         double dialling = meanDarkTime(settings, agentAlone, true);
-        System.out.println("DARK " + witnessed + " " + agentAlone + " " + listening + " " + dialling);
 
         assertThat(dialling).isLessThan(listening * 1.05 + 0.05);
     }
