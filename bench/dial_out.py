@@ -1,7 +1,8 @@
 """Compares boxes that dial out with boxes that listen, behind one edge: CPU for a request, and a failover.
 
-python3 -m bench.dial_out [--apps 40000] [--rounds 60]
+python3 -m bench.dial_out [--apps 40000] [--rounds 60] [--swap]
 
+Names decide which boxes are wardens, whose work counts too. So run it with and without --swap, and take the mean.
 It checks every answer. `lamplighter drill --dial-out` times whole fleets.
 """
 
@@ -76,7 +77,7 @@ def cost(edge: Node, box: Node, hostnames: list[str]) -> float:
     return 1e6 * spent / PASSES / len(connections)
 
 
-def start_fleet(fleet: Fleet, folder: Path, apps: int) -> tuple[Node, dict[str, Node]]:
+def start_fleet(fleet: Fleet, folder: Path, apps: int, names: dict[str, str]) -> tuple[Node, dict[str, Node]]:
     """Returns the edge, and two boxes of each kind, once every slot has its owner."""
 
     def start(nodes: list[Node], path: str) -> None:
@@ -89,7 +90,7 @@ def start_fleet(fleet: Fleet, folder: Path, apps: int) -> tuple[Node, dict[str, 
     subprocess.check_output([LAUNCHER, "init"], env=fleet.environment())
     edge = Node(fleet, "edge", "edge", [f"--admin-token={TOKEN}", "--threads=1"], pool="dc", dial_out=True)
     boxes = [
-        Node(fleet, "box", f"{kind}-{i}", ["--demo-app"], pool="dc", dial_out=kind == "dials")
+        Node(fleet, "box", f"{names[kind]}-{i}", ["--demo-app"], pool="dc", dial_out=kind == "dials")
         for kind in KINDS
         for i in (1, 2)
     ]
@@ -106,26 +107,28 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--apps", type=int, default=40_000, help=f"at least {HOSTNAMES}")
     parser.add_argument("--rounds", type=int, default=60)
+    parser.add_argument("--swap", action="store_true", help="the boxes b-* listen, and a-* dial out")
     flags = parser.parse_args()
+    names = dict(zip(KINDS, "ba" if flags.swap else "ab", strict=True))
     with (
         tempfile.TemporaryDirectory() as folder,
         closing(Fleet(Path(folder, "out"), TOKEN)) as fleet,
         ThreadPoolExecutor(HOSTNAMES) as pool,
     ):
-        edge, boxes = start_fleet(fleet, Path(folder), max(flags.apps, HOSTNAMES))
+        edge, boxes = start_fleet(fleet, Path(folder), max(flags.apps, HOSTNAMES), names)
         first = {said["app"]: said for said in pool.map(lambda i: served(edge, f"site-{i}.example"), range(HOSTNAMES))}
         held = {box: [name for name, said in first.items() if said["box"] == box] for box in boxes}
 
         costs = defaultdict(list)
         for turn in range(-WARM_UPS, flags.rounds):
             for kind in KINDS if turn % 2 else reversed(KINDS):
-                box = f"{kind}-{1 + turn // 2 % 2}"
+                box = f"{names[kind]}-{1 + turn // 2 % 2}"
                 costs[kind if turn >= 0 else "warm-up"].append(cost(edge, boxes[box], held[box]))
 
         for kind in KINDS:
-            boxes[f"{kind}-1"].kill("all")
+            boxes[f"{names[kind]}-1"].kill("all")
         died, dark = time.monotonic(), defaultdict(list)
-        for said in pool.map(lambda name: served(edge, name), held["listens-1"] + held["dials-1"]):
+        for said in pool.map(lambda name: served(edge, name), held["a-1"] + held["b-1"]):
             if said["generation"] <= first[said["app"]]["generation"]:
                 raise SystemExit(f"{said} follows {first[said['app']]}")
             dark[first[said["app"]]["box"], said["box"]].append(said["at"] - died)
@@ -134,7 +137,7 @@ def main() -> None:
         print(f"failover from {dead} to {heir}: median {statistics.median(seconds):.2f} s, most {max(seconds):.2f}")
     medians = {kind: statistics.median(costs[kind]) for kind in KINDS}
     for kind in KINDS:
-        print(f"a box that {kind}: {medians[kind]:.1f} us of CPU ({min(costs[kind]):.1f} to {max(costs[kind]):.1f})")
+        print(f"{names[kind]}-* {kind}: {medians[kind]:.1f} us of CPU ({min(costs[kind]):.1f} to {max(costs[kind]):.1f})")
     ratios = [dials / listens for dials, listens in zip(costs["dials"], costs["listens"], strict=True)]
     error = statistics.stdev(ratios) / len(ratios) ** 0.5
     print(f"ratio in a round: mean {statistics.geometric_mean(ratios):.3f}, standard error {error:.3f}")
