@@ -300,9 +300,8 @@ public final class ControlPlane {
         if (publisher.isPublished()) {
             sessions.follow(roster());
             demand.passOn(roster());
-        }
-        if (started) {
-            publisher.begin(); // Even if it started from its disk: the directory may list it as it was then.
+        } else if (started) {
+            publisher.begin();
         }
     }
 

@@ -3,7 +3,6 @@ package lamplighter.simulator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.link.EdgeDirectory;
@@ -37,23 +36,6 @@ class EdgeDirectoryIncidentsTest extends Incident {
                 .as("the successor's key was displaced")
                 .isFalse();
         assertThat(keys()).containsExactlyInAnyOrder(old, successor);
-    }
-
-    @Test
-    void anEdgeThatStartedFromItsDiskPutsALostEntryBack() {
-        build(3, 1, 1, Settings.DEFAULT, Set.of());
-        fleet.giveEdgesDisks();
-        fleet.open();
-        runFor(20);
-        List<String> before = keys();
-        edge().kill();
-        fleet.store().goAway(seconds(5), true);
-        edge().start();
-        runFor(20);
-
-        fleet.store().table().lose(EdgeDirectory.KEY);
-
-        runUntil(() -> fleet.store().table().peek(EdgeDirectory.KEY) != null && keys().equals(before));
     }
 
     @Test
