@@ -121,15 +121,16 @@ class UsageIT {
                         "X-Forwarded-For: 192.0.2.1",
                         "User-Agent: \"\\ caf\u00c3\u00a9 \u00ff");
                 var malformed = new Client(edge, "NONSENSE", APP);
-                var dark = new Client(edge, "GET /dark", APP)) {
+                var _ = new Client(edge, "GET /dark", APP)) {
             odd.readThrough(" 404 ");
             malformed.readThrough(" 400 ");
-            dark.readThrough(" 503 ");
+            await().atMost(Cluster.PATIENCE).until(() -> edge.metric("lamplighter_edge_held_requests") == 1);
         }
         assertThat(edge.terminate()).isZero();
         List<JsonNode> lines = linesIn(accessLog.getParent());
-        List<JsonNode> answered =
-                lines.stream().filter(line -> !line.has("refused")).toList();
+        List<JsonNode> answered = lines.stream()
+                .filter(line -> !line.has("refused") && line.path("status").asInt() != 0)
+                .toList();
         assertThat(answered)
                 .hasSize(sent.get("requests").intValue())
                 .allMatch(line -> line.path("app_id").asText().equals(id)
