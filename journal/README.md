@@ -49,6 +49,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Where an app's definition lives](app-definitions.md)
 - [Storing what a deploy meant](deploy-intent.md)
 - [A version never changes](immutable-versions.md)
+- [Suspending an app, and reporting those that fail](suspension-and-failing-apps.md)
 - [Sealing secrets](secrets.md)
 - [A call for every command](whole-api.md)
 - [Taking turns on one key](taking-turns.md)
