@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """An app for the tests of usage.
 
-A POST is answered with its body twice, and /fail with 500. A GET of /burn uses CPU until the process has used half a second in all.
+A POST is answered with its body twice, and /fail with 500.
+A GET of /burn uses CPU until the process has used half a second in all.
 """
 
 import os

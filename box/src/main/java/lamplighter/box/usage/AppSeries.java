@@ -172,7 +172,8 @@ final class AppSeries implements MultiCollector {
                 .help("Requests that reached the app. The series with no app are of all that have none of their own.");
         for (Row row : rows) {
             for (int i = 0; i < Account.STATUSES.size(); i++) {
-                counter.dataPoint(point(row.labels().add("status", Account.STATUSES.get(i)), row.total().byStatus[i]));
+                counter.dataPoint(
+                        point(row.labels().add("status", Account.STATUSES.get(i)), (double) row.total().byStatus[i]));
             }
         }
         return counter.build();
@@ -200,8 +201,8 @@ final class AppSeries implements MultiCollector {
         rows.stream()
                 .skip(1)
                 .filter(row -> row.total().volumeBytes != Account.UNMEASURED)
-                .forEach(row ->
-                        gauge.dataPoint(new GaugeDataPointSnapshot(row.total().volumeBytes, row.labels(), null)));
+                .forEach(row -> gauge.dataPoint(
+                        new GaugeDataPointSnapshot((double) row.total().volumeBytes, row.labels(), null)));
         return gauge.build();
     }
 }

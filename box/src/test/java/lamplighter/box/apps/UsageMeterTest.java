@@ -49,11 +49,9 @@ class UsageMeterTest implements Scheduler {
     private Path folder;
 
     private final AppRun run = (AppRun) Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {AppRun.class},
-            (self, method, arguments) -> switch (method.getName()) {
+            getClass().getClassLoader(), new Class<?>[] {AppRun.class}, (_, method, _) -> switch (method.getName()) {
                 case "hashCode" -> 0;
-                case "equals" -> self == arguments[0];
+                case "equals" -> true; // There is only the one.
                 default -> reading;
             });
 

@@ -82,8 +82,9 @@ class UsageIT {
         visit(edge, "GET", "/fail", 0, 500);
         Daemon b = box("b");
         String id = cluster.json("apps", "show", APP).path("id").asText();
-        String failures = "lamplighter_app_responses_total{app=\"%s\",app_id=\"%s\",status=\"5xx\"} 1.0";
-        await().atMost(Cluster.PATIENCE).until(() -> a.admin("/metrics").body().contains(failures.formatted(APP, id)));
+        String failures =
+                "lamplighter_app_responses_total{app=\"%s\",app_id=\"%s\",status=\"5xx\"} 1.0".formatted(APP, id);
+        await().atMost(Cluster.PATIENCE).until(() -> a.admin("/metrics").body().contains(failures));
 
         var done = new AtomicBoolean();
         var load = CompletableFuture.runAsync(
