@@ -11,7 +11,7 @@
 | Events, named tokens, the status page's apps and headroom, a dashboard | [events.md](events.md) |
 | Apps' logs, the access log, and usage records | [logs-and-usage.md](logs-and-usage.md) |
 
-Bugs K80 to K82 were in those features alone.
+Bugs K80 to K82 were in those features alone. 0.7.0 ships dial-out, logs, usage, the access log and a dashboard. The route feed and events are still in no release.
 
 ## Options
 
