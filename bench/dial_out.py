@@ -137,7 +137,9 @@ def main() -> None:
         print(f"failover from {dead} to {heir}: median {statistics.median(seconds):.2f} s, most {max(seconds):.2f}")
     medians = {kind: statistics.median(costs[kind]) for kind in KINDS}
     for kind in KINDS:
-        print(f"{names[kind]}-* {kind}: {medians[kind]:.1f} us of CPU ({min(costs[kind]):.1f} to {max(costs[kind]):.1f})")
+        print(
+            f"{names[kind]}-* {kind}: {medians[kind]:.1f} us of CPU ({min(costs[kind]):.1f} to {max(costs[kind]):.1f})"
+        )
     ratios = [dials / listens for dials, listens in zip(costs["dials"], costs["listens"], strict=True)]
     error = statistics.stdev(ratios) / len(ratios) ** 0.5
     print(f"ratio in a round: mean {statistics.geometric_mean(ratios):.3f}, standard error {error:.3f}")
