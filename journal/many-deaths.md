@@ -16,23 +16,25 @@ So the rest fill up, refuse to be heirs, and leave the orphans to a few boxes, s
 
 ## The experiment
 
-The simulator had shown none of this, since its fetches took no CPU. The commit "Add switches to compare ways of refilling a fleet under many deaths" gave it shared layers, the fleet's mix of apps, and a switch for each idea: 30 boxes, 900 apps and 40 deaths.
+The simulator had shown none of this, since its fetches took no CPU. Commit 20031698 gave it shared layers, the fleet's mix of apps, and a switch for each idea: 30 boxes, 900 apps and 40 deaths.
 With apps of 37 to 97 MiB it decayed as the real fleet did: 65% of the heirs had the image, and the p99 rose to 39 s. The table has apps that are 4 MiB smaller, and the same victims in each row. Each cell gives seeds 7, 2 and 3.
 
 | | over their target, % | dark p99, s | moves a minute |
 |---|---|---|---|
-| No pile | –; 11.1; 9.5 | –; 15.3; 14.8 | –; 62; 53 |
+| Before | 7.4; 11.4; 12.9 | 14.9; 16.2; 15.5 | 59; 63; 60 |
+| No pile | 8.3; 11.1; 9.5 | 15.3; 15.3; 14.8 | 55; 62; 53 |
 | and evening out | 8.0; 9.4; 6.6 | 15.1; 17.0; 13.4 | 51; 59; 56 |
 | No pile, and refilling | 6.4; 10.5; 7.7 | 12.9; 14.2; 12.9 | 82; 95; 87 |
 | **All three, and less for a box that is filling** | **4.5; 8.0; 7.1** | **11.6; 13.3; 13.7** | 78; 89; 81 |
 
 - **No pile.** An owner deals all its slots to the few heirs that do not refuse them, and placement obeyed. It now passes a standing heir over once its starts would end 4 s after both another box's and the fleet's even share.
   The second condition keeps a lost site, in which every heir has a queue, from needing the registry.
+  It matters only once most boxes are full. With the larger apps and seed 7, a first version cut the longest dark time from 47 to 32 s, though more orphans missed their target: 27% against 20%, with other victims.
 - **Evening out.** An owner moved a slot to a better heir only while every slot's heir was ready. With an app of 1,000 MiB that all refuse, that was never.
 - **Refilling.** Each orphan earns the balancer a restart. It moves the apps that start soonest, up to three a step. And it plans no move from a box that is starting orphans: such a move was never made, but held its taker's place for as long as that lasted.
 - **Less for a box that is filling.** Its core is busy with those moves, and it may lack the bases. So it counts as having been dealt 1.5 s already. This replaces the rule that new slots go to heirs that are ready for others.
 
-Visitors lose no more to the extra moves, since those are shorter: requests for apps that were not orphans waited 4,000 to 4,500 s in all, in every row.
+Visitors lose no more to the extra moves, since those are shorter: requests for apps that were not orphans waited 4,000 to 4,700 s in all, in every row.
 
 ## What lost
 
@@ -45,6 +47,7 @@ These are with seed 7, where the kept rules gave 4.5%. Seeds differ by more than
 | Moves go on while their taker starts orphans, and its fetches give way | 5.1% | |
 | Heirs refuse at 95% of their memory, and lose the slot after 2 s | 5.1% | Seeds 2 and 3 gave 6.6 and 5.8%, so it may gain a little. |
 | Let deaths refill an empty box, by dealing it more | Not built | A core hides about three starts in a lease, and two deaths in three are in other pools. That is 8 apps a minute. |
+| Start the longest first, not the busiest for each second of CPU | Not built | A model of one core, on the real orphans of the run without steal, gave 12 to 18% against 11%. |
 | Fetch a cold heir's images one after another | Not built | It would shorten the mean wait, and not the longest. Under 3% of the orphans still meet a box in its first minute. |
 
 **The wrong guess was that the budget of restarts was the limit.** With the first version of the faster refill, moves rose only from 59 to 69 a minute. A trace showed empty boxes waiting on one giver, step after step.
@@ -61,6 +64,7 @@ That the guards in the full fleet were starved is an inference from [their stack
 ## What stands in the way
 
 - **One core for each heir.** About 33 orphans need 40 s of CPU from at most 20 boxes, and the window is under 8 s. In the run without steal, the agent, keeper and guard took 24% of an heir's core meanwhile, and the starts 36%.
+  In that model, 8% more of the core cut the misses from 11 to 9%. A profile of five agents showed no single cost worth removing.
 - **[Young runs](bugs/young-run-does-not-start-early.md) do not start early.** About 5% of the simulated orphans had no early run, and half of those missed their target.
-- **An heir that dies.** With a death every 15 s, an orphan now and then loses its heir before it is back, and waits out a second lease.
+- **An heir that dies.** With a death every 15 s, some orphans lose their heir before they are back, and wait out a second lease. Four of 1,387 did.
 - **The peak.** Nothing here gives a full core more room, so [those figures](kernel-locks.md#at-the-peak) stand.
