@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import lamplighter.operator.move.Transfer;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.StatePage;
@@ -177,6 +178,8 @@ public final class Whereabouts {
             watchers.forEach(watcher -> watcher.written(writer, path, before, after));
         } else if (hasMoved && !table.equals(abandoned) && path.startsWith(table.root())) {
             writtenAfterAMove(table, writer, path.substring(table.root().length()), before, after);
+        } else if (hasMoved && table.equals(table(bucket)) && path.startsWith(AppVolume.KEYS)) {
+            reachedTarget.putIfAbsent(path, world.now()); // These lie beside the move's root.
         }
     }
 
