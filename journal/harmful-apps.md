@@ -93,6 +93,7 @@ The chain stays in the binding, and a third death makes it one.
 | `HarmfulAppTest`: it kills after 90 s, in a shared slot | 4 | 3, since its neighbours no longer share its turn |
 
 The fifth row is the price, and has the very history of the drill. Four such deaths in a row still hold an innocent app back.
+The drill's four seeds that had failed (333308230, 844507620, 336828943 and 294865731) were run once each: no app was held back or waited for a turn, and every orphan came back.
 
 ## Left open
 

@@ -46,6 +46,7 @@ These are with seed 7, where the kept rules gave 4.5%. Seeds differ by more than
 | A box that is filling is an heir only as a last resort | 6.6% | |
 | Moves go on while their taker starts orphans, and its fetches give way | 5.1% | |
 | Heirs refuse at 95% of their memory, and lose the slot after 2 s | 5.1% | Seeds 2 and 3 gave 6.6 and 5.8%, so it may gain a little. |
+| An heir that has refused one slot is avoided for the owner's others, and loses it after 2 s | 6.4% | Seeds 2 and 3 gave 8.8 and 6.6%. With refusals at 95% too: 8.1, 11.5 and 9.0%. Real owners did go from one full heir to the next, but sparing those leaves fewer cores. |
 | Let deaths refill an empty box, by dealing it more | Not built | A core hides about three starts in a lease, and two deaths in three are in other pools. That is 8 apps a minute. |
 | Start the longest first, not the busiest for each second of CPU | Not built | A model of one core, on the real orphans of the run without steal, gave 12 to 18% against 11%. |
 | Fetch a cold heir's images one after another | Not built | It would shorten the mean wait, and not the longest. Under 3% of the orphans still meet a box in its first minute. |
