@@ -36,6 +36,21 @@ With apps of 37 to 97 MiB it decayed as the real fleet did: 65% of the heirs had
 
 Visitors lose no more to the extra moves, since those are shorter: requests for apps that were not orphans waited 4,000 to 4,700 s in all, in every row.
 
+## On 34 VMs
+
+Each is one run of 40 deaths, with the same seed. The boxes lost 2% or less to steal, and no bystander's request failed.
+
+| | dcc51123 | a292c0b8, with all of these rules |
+|---|---|---|
+| Dark p50; p90; **p99** | 7.53; 11.45; **16.60** | 7.47; 10.02; **16.86** |
+| Over their target | 18.8% | 10.6% |
+| The same, for each ten deaths | 9, 8, 31, 28% | 7, 10, 11, 15% |
+| Their heir lacked the image | 217 of 1,387 | 133 of 1,322 |
+| Moves a minute | 57 | 82 |
+| Over their target, on an heir that had itself died 30 to 90 s before | 27 of 105 | **54 of 87** |
+
+**So most of the decay is gone, and the p99 is no better.** The faster refill made a filling box a worse heir, which the simulator had understated.
+
 ## What lost
 
 These are with seed 7, where the kept rules gave 4.5%. Seeds differ by more than any of them does.
@@ -49,7 +64,7 @@ These are with seed 7, where the kept rules gave 4.5%. Seeds differ by more than
 | An heir that has refused one slot is avoided for the owner's others, and loses it after 2 s | 6.4% | Seeds 2 and 3 gave 8.8 and 6.6%. With refusals at 95% too: 8.1, 11.5 and 9.0%. Real owners did go from one full heir to the next, but sparing those leaves fewer cores. |
 | Let deaths refill an empty box, by dealing it more | Not built | A core hides about three starts in a lease, and two deaths in three are in other pools. That is 8 apps a minute. |
 | Start the longest first, not the busiest for each second of CPU | Not built | A model of one core, on the real orphans of the run without steal, gave 12 to 18% against 11%. |
-| Fetch a cold heir's images one after another | Not built | It would shorten the mean wait, and not the longest. Under 3% of the orphans still meet a box in its first minute. |
+| Fetch a cold heir's images one after another | Not built | It would shorten the mean wait, and not the longest. About 3% of the orphans still meet a box in its first minute. |
 
 **The wrong guess was that the budget of restarts was the limit.** With the first version of the faster refill, moves rose only from 59 to 69 a minute. A trace showed empty boxes waiting on one giver, step after step.
 
@@ -64,6 +79,8 @@ That the guards in the full fleet were starved is an inference from [their stack
 
 ## What stands in the way
 
+- **Heirs that are being filled** have 7% of the orphans, and nearly two fifths of the misses. A moved app's start weighs 20 beside an orphan's 25, and planned fetches go on meanwhile. Some also lack a base: Java's took 11 to 19 s there.
+  The next step is for all planned work on a box to stop while it has orphans. That was tried only in the simulator, and only for fetches.
 - **One core for each heir.** About 33 orphans need 40 s of CPU from at most 20 boxes, and the window is under 8 s. In the run without steal, the agent, keeper and guard took 24% of an heir's core meanwhile, and the starts 36%.
   In that model, 8% more of the core cut the misses from 11 to 9%. A profile of five agents showed no single cost worth removing.
 - **[Young runs](bugs/young-run-does-not-start-early.md) do not start early.** About 5% of the simulated orphans had no early run, and half of those missed their target.
