@@ -1,5 +1,7 @@
 # A lost site and the container fleet, on many machines
 
+[Later runs on quiet hosts](where-the-time-goes.md) took about half as long with containers, and with witnesses.
+
 ## The questions
 
 One machine of 32 cores leaves two open.

@@ -47,3 +47,42 @@ All are dcc51123. Times are seconds from the fault. Triples are heirs: when half
 | **Why the last tenth were last** | More work. Of 59, 21 had to unpack an image, and 14 had over 5 core-seconds of starts. 9 began no early run, 6 needed the network, and 4 had an heir that died too. | A slower machine. 15 of 40 shared one VM, which was 93% busy where the others were about 65%. | The same VM had 12 of 40. All claims queued for the store's 3,000 requests a second. |
 
 No run broke a promise, sealed a healthy box or failed a bystander's request.
+
+## The witnessed site
+
+**The earlier diagnosis was a symptom.** Survivors had written 2,200 beats in five seconds, and the plan was to hold those back. But the simulator writes none of them, and on quiet hosts the same code wrote 767.
+The store's log of the slow run shows why. At 3.1 s, boxes on all 16 VMs gave up their witnesses within the same fifth of a second, so the cause was an edge, not the boxes. With one edge lost, a box needs both others, and gives up after 0.4 s without a vouch.
+It then beats to drop the term, to end the ride, and to name a new term. Meanwhile it has the long lease, and so must also beat before it serves a claim.
+
+| option | verdict |
+|---|---|
+| Put off those beats until the claims are done | Not built. A box without vouches must beat or stop, and a lease that has proved too short must grow before the next stall. |
+| Give the simulator's edges a cost for each message | Not built. It would show only the cost that it was told. |
+| **Find what delays the vouches** | A profile of the edges' protocol thread, which vouches: 59% went into encoding JSON, nearly all of it the same receipts and steps of the roster for each of 400 boxes. ca673856 encodes each once. |
+
+| one run each, with both edges that were left | dcc51123 | 594700a4 |
+|---|---|---|
+| Encoding, of that thread's samples | 59% | 28% |
+| The thread's CPU in its busiest 250 ms | 196 and 186 ms | 106 and 135 ms |
+| The same in a quiet 250 ms | 50 and 52 ms | 38 and 43 ms |
+| Steal: heirs; the hub | 1%; 4% | 12%; 31% |
+| Dark p50; p99 | 2.66; 3.16 | 2.52; **3.91** |
+| Healthy boxes sealed | 0 | **5**, on three VMs, 2.2 to 2.7 s after the fault. 5 bystanders' reads failed. |
+
+So the thread has more room, but **no gain in dark time was shown**: the second run (seed 811406237) had busier hosts, and its edges' cores were faster. A run of the older code on those hosts was stopped before its fault, to make room for the container fleet.
+A flight recorder ran in the edges in both, and in one box of each VM in the first.
+
+## A power cut of every box
+
+At dcc51123 and seed 1873340519, all 600 boxes were killed, and started 10 s later with their disks. No promise was broken and no healthy box sealed, but **99% were served only 25.5 s after the power returned, against a target of 12 s.**
+44,342 requests failed. The report counts 5,278 of them as bystanders', although every box was hit. Steal was 2% or less.
+
+| seconds after the power returned | half | 90% | the last |
+|---|---|---|---|
+| A VM's 25 agents all answered | 10.5 | 13.2 | 18.2 |
+| The old incarnation was sealed | 14.0 | 18.4 | 21.5 |
+| The new one had beaten as a member | 17.5 | 23.6 | 30.7 |
+| A slot was claimed | 19.9 | 23.4 | 26.3 |
+
+For the first 10 s every core was full, and the store idle: 25 agents and their guards share 8 cores, and each pair used 6.7 s of CPU in all. From the 15th to the 23rd second the store throttled a third of the calls.
+Seals, first beats and 8,192 claims with their reads need 6 s of its 3,000 requests a second. A box with a core of its own would start about three times as fast, which was not measured.
