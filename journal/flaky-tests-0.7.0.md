@@ -8,3 +8,8 @@ CI refused dcc51123, which had passed on another machine. `ApiIT` found no orpha
 
 It made its orphan by deleting an app and putting the volume's head back. But the deletion's note was still there, and an edge sweeps for each note about a minute after it starts. To that sweep the head was a write that had landed late, and it rightly went.
 So the test passed only if it came to the orphan within that minute. It now removes the note too, before any edge runs. What it asserts is unchanged.
+
+## An upgrade met a lapse
+
+`UpgradeIT.aBoxKeepsTheKeysThatTheRosterSaysItHas` failed once, at a load of 250 on 32 cores. Its box, on a lease of 4 s, had no reply from the store for 2 s, lapsed, and so refused the upgrade because the bucket was away.
+That is the right answer, but the test waits for another reason. Nothing was changed.

@@ -26,7 +26,7 @@ All nine images of `hosting/build-images` served at dcc51123. Each of the eight 
 
 ## Changed
 
-Each keeps its verdict, limits and load. Nobody else has checked these yet.
+Each keeps its verdict, limits and load. A second reader went through the differences, and found that each changes only the set-up or what is printed.
 
 | script | change | why |
 |---|---|---|
@@ -42,7 +42,7 @@ Each keeps its verdict, limits and load. Nobody else has checked these yet.
 
 | scripts | why |
 |---|---|
-| `failover/deaths-at-peak-starve-the-starts`, `failover/new-warden-moves-dark-orphans` | They are drills that need eight to ten cores to themselves. |
+| `failover/deaths-at-peak-starve-the-starts` | It is a drill that needs ten cores to itself. `failover/new-warden-moves-dark-orphans`, which the counts above leave out too, passed at 676cb719. |
 | `stores/minio-box-cut-…`, `minio-drive-blip-…`, `minio-write-outage-…`, `doctor-deletes-…`, `core/stale-seal-…`, `p1-…` | Their store is refused. |
 | `recovery/k10-…`, `recover-raises-format-…` | Their release is refused. |
 | `core/load-and-check`, `core/earlier-commit-…`, `stress/commits-to-large-slots-…` | They read bindings of format 2. |

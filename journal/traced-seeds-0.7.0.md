@@ -69,3 +69,12 @@ said that it reached the box again. It took itself for unreachable, and handed a
 | `20-held-back-app-starts` | 25 |
 | `24-risky-app-starts-early` | 85 |
 | `20-blame-without-evidence` | None, when the hunt was stopped short of 1,000 seeds. `BlameHasCause` catches it in `HarmfulAppTest`. |
+
+## Two seeds in a move
+
+A campaign at 1ac2b570 failed twice, both times during a `cluster move`.
+
+| seed | checker | cause |
+|---|---|---|
+| 20578578 | `NoCrash` | A deletion's note was created in the source, copied and marked as outdated, which is right. But volumes' keys lie beside the move's root, and the simulator watched only beneath it, so it missed the copy. It now sees it (676cb719), and the seed passes. |
+| 20578062 | `BystandersUndisturbed` | Bindings were unwritable for 17 s, and one of the move's buckets was away. 4.6 s after the first fault had ended, a box stopped an app whose binding it had been unable to write for 15 s. Two other boxes gave slots up then too. Nothing was lost. Whether the checker should have excused it was not traced. |
