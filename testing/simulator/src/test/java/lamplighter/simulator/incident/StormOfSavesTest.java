@@ -1,14 +1,18 @@
 package lamplighter.simulator.incident;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.check.IncarnationHistory;
@@ -26,6 +30,9 @@ import org.junit.jupiter.api.Test;
 /** Apps write to their volumes faster than the one bucket takes requests. */
 class StormOfSavesTest extends Incident {
     private final Map<String, Integer> confirmed = new HashMap<>();
+    /** The hostnames of the steady writers that have had a write confirmed. */
+    private final Set<String> answered = new HashSet<>();
+
     private final List<Double> millis = new ArrayList<>();
 
     /** A tenth of the bucket, and of the writes. */
@@ -47,7 +54,15 @@ class StormOfSavesTest extends Incident {
         List<IncarnationHistory> lives = lives();
         var isStreaming = new AtomicBoolean(true);
         fleet.boxes().forEach(box -> box.agent().keeper().streamWhile(isStreaming::get));
+        Map<String, Long> before = objectsByVolume();
+        answered.clear();
         runFor(30);
+
+        assertThat(answered).as("a save of each app, behind its uploads").hasSize(80);
+        Map<String, Long> after = objectsByVolume();
+        assertThat(before).hasSize(80).allSatisfy((volume, objects) -> assertThat(after.get(volume))
+                .as("an upload every two seconds")
+                .isGreaterThan(objects + 15));
 
         double inTheStorm = meanRebind();
         isStreaming.set(false);
@@ -83,6 +98,11 @@ class StormOfSavesTest extends Incident {
         return "%.0f/%.0f ms".formatted(waits.get(50), waits.get(99));
     }
 
+    private Map<String, Long> objectsByVolume() {
+        return fleet.store().table().keysUnder(AppVolume.KEYS).stream()
+                .collect(groupingBy(key -> key.split("/", -1)[1], counting()));
+    }
+
     private List<IncarnationHistory> lives() {
         return fleet.boxes().stream()
                 .filter(box -> box.process().isAlive())
@@ -107,7 +127,11 @@ class StormOfSavesTest extends Incident {
                 complete(set);
             }
         }
-        var _ = new Traffic(fleet, apps, writesPerSecond, 0, 0, (_, _) -> {});
+        var _ = new Traffic(fleet, apps, writesPerSecond, 0, 0, (request, answer) -> {
+            if (answer instanceof Answer.Served) {
+                answered.add(request.hostname());
+            }
+        });
         runFor(40);
     }
 
