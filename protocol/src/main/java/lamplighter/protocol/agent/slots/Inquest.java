@@ -15,6 +15,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Routed;
@@ -48,8 +49,11 @@ final class Inquest {
     /** Those of them that had become ready. The others may have been waiting for their images. */
     private final Set<AppId> seenToRun = new HashSet<>();
 
-    /** Apps that the chain does not speak against yet. The next death would make suspects of them. */
-    private final Set<AppId> travellers = new HashSet<>();
+    /** The names of apps that the chain does not speak against yet. The next death would make suspects of them. */
+    private final Map<AppId, String> travellers = new HashMap<>();
+
+    /** Apps that ran at the death before the last as well. */
+    private final Set<AppId> ranAtBoth = new HashSet<>();
 
     /** For the beat, from any thread. */
     private final Map<AppId, Integer> endedAt = new ConcurrentHashMap<>();
@@ -85,12 +89,20 @@ final class Inquest {
     }
 
     /** @param run as the last owner stated it */
-    void inherits(AppId app, Routed run, boolean isOrphan) {
-        endedAt.put(app, isOrphan ? run.age() : run.endedAt());
+    void inherits(AppRef app, Routed run, boolean isOrphan) {
+        endedAt.put(app.id(), isOrphan ? run.age() : run.endedAt());
+        if (isOrphan && run.endedAt() > 0) {
+            ranAtBoth.add(app.id());
+        }
         if (isOrphan && stored().chain().showsNoPatternIn(run.age(), run.endedAt(), ownership.roster())) {
-            travellers.add(app);
+            travellers.put(app.id(), app.name());
             holding.proceed();
         }
+    }
+
+    /** Travellers share the turn of suspects that missed the first death. Otherwise one of those would be blamed for their harm. */
+    Map<AppId, String> sharingTheTurnOf(Set<AppId> suspects) {
+        return suspects.stream().anyMatch(ranAtBoth::contains) ? Map.of() : travellers;
     }
 
     /** As {@link Routed#endedAt}. Any thread may ask. */
@@ -131,7 +143,7 @@ final class Inquest {
     }
 
     boolean suspects(AppId app) {
-        return isOpen() && stored().concerns(app) && !travellers.contains(app);
+        return isOpen() && stored().concerns(app) && !travellers.containsKey(app);
     }
 
     boolean isUntried(AppId app) {
@@ -191,7 +203,7 @@ final class Inquest {
                 SHORTEST_TURN,
                 Spans.times(
                         unseen.plusSeconds(ages.keySet().stream()
-                                .filter(app -> !travellers.contains(app))
+                                .filter(app -> !travellers.containsKey(app))
                                 .mapToInt(this::ageAtLastDeath)
                                 .max()
                                 .orElse(0)),
@@ -237,12 +249,14 @@ final class Inquest {
         return !tried.isEmpty() || !travellers.isEmpty();
     }
 
-    /** Whether each suspect has run here for longer than it can have on the last dead owner. Ages are rounded down, and a beat old. */
+    /** Whether each suspect and traveller has run here for longer than it can have on the last dead owner. Ages are rounded down, and a beat old. */
     private boolean haveAllRunLonger() {
         Duration unseen = ownership.roster().timings().beatPeriod().plusSeconds(1);
         return hasStartedAny()
                 && !awaitsBeat
                 && !beatIsLost
+                && travellers.keySet().stream()
+                        .allMatch(app -> ownership.context().elapsed(claimedAt, unseen.plusSeconds(endedAt(app))))
                 && Stream.concat(tried.stream(), ages.keySet().stream().filter(this::suspects))
                         .allMatch(app -> {
                             LocalTick since = beganAt.get(app);

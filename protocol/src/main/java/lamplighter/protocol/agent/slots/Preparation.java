@@ -324,7 +324,7 @@ final class Preparation {
         Routed routed = app.routed();
         AppRef ref = app.toPrepare().orElse(null);
         if (ref != null && routed != null && app.wasInUse()) {
-            holding.inquest().inherits(ref.id(), routed, reason == Want.FAILOVER);
+            holding.inquest().inherits(ref, routed, reason == Want.FAILOVER);
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
                 ownership.apps().wake(tenure, reason, app.perMinute());

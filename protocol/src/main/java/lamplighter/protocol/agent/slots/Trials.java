@@ -117,7 +117,9 @@ final class Trials {
             return Suspicion.Trial.BETWEEN;
         }
         Inquest inquest = holding.inquest();
-        boolean decisive = onTrial.size() == 1
+        names.putAll(inquest.sharingTheTurnOf(names.keySet()));
+        boolean decisive = names.size() == 1
+                && onTrial.size() == 1
                 && onTrial.values().stream()
                         .allMatch(
                                 alone -> inquest.wouldBeToBlame(alone.app.app().id()));

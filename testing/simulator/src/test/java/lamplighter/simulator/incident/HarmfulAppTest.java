@@ -109,6 +109,65 @@ class HarmfulAppTest extends Incident {
         onlyTheShopIsHeldBack();
     }
 
+    /** Its first two deaths are unalike, so it starts with no turn. Its neighbour slept through the first, and is the only suspect. */
+    @ParameterizedTest
+    @ValueSource(doubles = {20, 40})
+    void oneThatIsSetOffAfterALongRunDoesNotHideBehindItsNeighbour(double seconds) {
+        openFleet(8, 2, 1);
+        harmsAfter = seconds;
+        visit(0, 1);
+        runFor(90);
+        BoxMachine first = owner();
+        doom(BoxMachine::powerOff);
+        runUntilShopLeaves(first);
+        visit(1, 2);
+        runFor(100 + 8 * seconds);
+
+        assertThat(lost).hasSizeLessThanOrEqualTo(5);
+        onlyTheShopIsHeldBack();
+    }
+
+    @Test
+    void norBehindAPlannedMoveAfterItsSecondKill() {
+        openFleet(8, 1, 1);
+        harmsAfter = 20;
+        visit(0, 1);
+        runFor(90);
+        BoxMachine first = owner();
+        doom(BoxMachine::powerOff);
+        runUntilShopLeaves(first);
+        runUntilShopLeaves(owner());
+        isHarmful = false;
+        runFor(3);
+        BoxMachine third = owner();
+        complete(fleet.operator().moveApp(SHOP, null));
+        runUntilShopLeaves(third);
+        isHarmful = true;
+        runFor(250);
+
+        assertThat(lost).hasSizeLessThanOrEqualTo(4);
+        onlyTheShopIsHeldBack();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/N16-slow-harmful-app-is-never-held-back.md",
+            withExceptions = AssertionError.class)
+    void norOneThatTakesLongerEachTime() {
+        openFleet(8, 3, 1);
+        harmsAfter = 12;
+        visit(0, apps);
+        runFor(90);
+
+        doom(box -> {
+            box.powerOff();
+            harmsAfter *= 1.5;
+        });
+        runFor(800);
+
+        assertThat(lost).hasSizeLessThan(8);
+    }
+
     /** Two kills cost it no wait, however alike they are. The third cannot be told from harm, and costs it less than a minute. */
     @ParameterizedTest
     @CsvSource({"2, 4, 15", "3, 0, 60"})

@@ -60,9 +60,11 @@ class StormOfSavesTest extends Incident {
 
         assertThat(answered).as("a save of each app, behind its uploads").hasSize(80);
         Map<String, Long> after = objectsByVolume();
-        assertThat(before).hasSize(80).allSatisfy((volume, objects) -> assertThat(after.get(volume))
-                .as("an upload every two seconds")
-                .isGreaterThan(objects + 15));
+        assertThat(before)
+                .hasSize(80)
+                .allSatisfy((volume, objects) -> assertThat(after.get(volume))
+                        .as("an upload every two seconds")
+                        .isGreaterThan(objects + 15));
 
         double inTheStorm = meanRebind();
         isStreaming.set(false);
