@@ -84,3 +84,37 @@ A third reader judged these, by reading them, up to 32125609.
 | `StormsTest` | Stricter | It gained cases. The one that is expected to fail shows its bug in any of 20 timings, and so demands that all 20 pass before the bug counts as gone. |
 | `PowerCutTest` | Stricter | Both sizes must bring nine tenths of the slots home. |
 | `LateDataTest` | As strict | It reads only after the guard has said that a successor may act, which is when the promise begins. |
+
+## Changes since 32125609
+
+A fourth reader, who wrote none of them, judged these up to 6b51f63d, by reading. Tests that only gained cases, or followed a changed signature, are left out.
+
+| check | verdict | why |
+|---|---|---|
+| `DeathKnownIn45`, its last step | Stricter | It only adds a way for the 45 s to begin. |
+| `BystandersUndisturbed` and suspension | Looser, as the feature needs | A definition's order may stop an app only if that very app is suspended in the bucket. No neighbour is excused. |
+| `Whereabouts` and volumes' keys | Looser in one place, stricter in another; kept | A volume's key may be marked as outdated in the source once the target has taken a write to it, as any other key may. A false 404 in the source stops excusing it then too. |
+| `FilesKept` forgets a deleted app | Agreed | Only when its row has gone from the catalog, after being marked as deleting. |
+| `HarmfulAppTest`, the case of 90 s | Stricter | Three boxes in place of four. |
+| `FellowTravellersTest` | New; **it missed two ways to lose every box** | It has no neighbour and no planned move. See [the fix](harmful-apps.md#two-ways-in-which-a-traveller-escaped). |
+| `DealingTest` | Not comparable | Its two cases went with their rule. The new ones demand exact heirs. |
+| `GuardLinkTest`, `RollCallTest`, `StandingHeirsTest`, `BalancerTest`, `PlacementByCostTest`, `WireTest` | Stricter | They are new, or gained cases. |
+| `StormOfSavesTest`, large files | **Checked no save; tightened** | In the storm, each of the 80 apps must have a write confirmed, and each volume must store an object every two seconds. The slowest stored 26 in 30 s, and the quickest about 200. |
+| `ApiIT` | Looser by one call | `execInApp` counts as made, since a generated client opens no WebSocket. `ExecIT` makes it. The orphaned volume is now set up before an edge runs. |
+| `WholeApiTest` | Stricter | Volumes' export and import must have their calls. |
+| `UsageIT` | New, and narrowed twice | It awaits a held request in place of its 503, and takes another app after its second death. |
+| `AppOutputTest` | Moved, but for one case | `RateLimitTest` has three of its four. A chatty app is no longer slowed, so the case that it loses no line became one that counts what is dropped. |
+| `docs/promises.md` | **Three phrases restored** | The four promises and every deadline stand. It had lost the wildcard's generation, the reason in a refusal, and the save that may land before an opening. It also no longer excepted held-back apps. The one new assumption, on a copied `--data`, came with boxes' return after a power cut. |
+
+### The same reader on the changes to failover since dcc51123
+
+| change | finding |
+|---|---|
+| Who becomes a suspect | [A harmful app could take every box](harmful-apps.md#two-ways-in-which-a-traveller-escaped). Two causes are fixed, and an older one is a known issue. |
+| The wait for a guard that is held up | No run outlasts its lease: the guard's timer and the gate are untouched, and a slot is still released only once its run is gone. A guard that spins is given up after a minute, or when its timer kills it. |
+| An edge's old complaint | It only puts a verdict off to the end of the round, 0.4 s later. |
+| Standing heirs, dealing and refills | They change whom placement prefers and how fast it moves. Every move is still a release and a claim, and goes through `Placement`. |
+| Receipts encoded once | The cache goes by identity, and its two types never change. |
+
+No Spin model had to change. The models leave placement and the guard's pings to the simulator, and none of these changes touches a lease, a seal or a claim.
+The 30 longest repeats in that span's new code are fields, options, constructors and tests' set-up. No name that it added or stopped using is dead. The sweep behind the table of lost boxes was not kept.

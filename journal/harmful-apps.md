@@ -95,6 +95,27 @@ The chain stays in the binding, and a third death makes it one.
 The fifth row is the price, and has the very history of the drill. Four such deaths in a row still hold an innocent app back.
 The drill's four seeds that had failed (333308230, 844507620, 336828943 and 294865731) were run once each: no app was held back or waited for a turn, and every orphan came back.
 
+### Two ways in which a traveller escaped
+
+An independent review found that this rule let a harmful app take every box. A chain that ends wrongly is not merely begun again: its deaths then count as other boxes', and explain the next ones as chance.
+
+- A neighbour that had missed the first death was the slot's only suspect, and was blamed for the third. Travellers now share the turn of such suspects, so that death only narrows them down.
+- A planned move ended the chain at once, since no suspect was left to outlive. A traveller must now have run for longer than on its last box, as a suspect must.
+
+Boxes lost, of eight, in the simulator with five seeds each. The app is set off after 90 s, and has two neighbours in its slot.
+
+| its neighbours | it then kills after | no travellers | travellers | and the shared turn |
+|---|---|---|---|---|
+| wake after the first death | 20 s | 4 | **8** | 4 |
+| the same | 40 s | 5 | **8** | 5 |
+| are visited now and then | 20 s | 3 or 4 | 4 to **8** | 4 or 5 |
+| are always busy | 20 s | 4 | 5 | 5 |
+| the same | 40 s | 5 | 6 | 6 |
+| the same | 5 to 90 s, at random | 5 to **8** | 6 to **8** | 6 to **8** |
+
+The last row is [open](bugs/N16-slow-harmful-app-is-never-held-back.md), and older than the rule. With one planned move after the second death, a lone app cost eight boxes, and now four at most.
+Letting no turn count beside any traveller was not built: by reading, a harmful new version in a shared slot would cost a fourth box.
+
 ## Left open
 
 - An innocent app is held back for good if its box is killed three times in the same way, twice at the same few seconds after its start; or four times, each during its trial.
