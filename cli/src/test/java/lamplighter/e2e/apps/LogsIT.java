@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers get of an app's output, held to what the app wrote. */
 @Timeout(420)
@@ -148,6 +149,30 @@ class LogsIT {
             assertThat(logs.err())
                     .containsSubsequence("lines were dropped", "status 3", "a: the app leaves this box", "b: version");
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/idle-guard-takes-its-lines.md", withExceptions = Gap.class)
+    void theLinesOfAnIdleBoxOutlastItsUpgrade() {
+        Daemon a = box("a");
+        Daemon edge = edge("e1");
+        awaitServed(edge, "a");
+        ProcessHandle guard = DriverIT.guardOf(a);
+        cluster.ok("apps", "suspend", APP);
+        await().atMost(Cluster.PATIENCE)
+                .until(() ->
+                        !texts(read(edge, "?last=10").path("entries"), "end").isEmpty());
+
+        Installed.upgrade(a);
+        await().atMost(Cluster.PATIENCE).until(() -> !guard.isAlive());
+
+        if (texts(read(edge, "?last=10").path("entries"), "stdout").isEmpty()) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     private Daemon box(String name, String... more) {

@@ -162,7 +162,8 @@ public final class LogFollower {
             long last = inTurn.size() > 1 ? firstGeneration(inTurn.get(1).getValue()) : Long.MAX_VALUE;
             for (OutputLine line : page.lines()) {
                 if (line.generation() <= last) {
-                    add(inTurn.getFirst().getKey(), line, page.missed() && entries.isEmpty());
+                    boolean isFirst = entries.isEmpty();
+                    add(inTurn.getFirst().getKey(), line, isFirst && page.missed(), !isFirst || page.resumes());
                 }
             }
             return new Page(entries, cursor, page.more() || inTurn.size() > 1);
@@ -172,11 +173,10 @@ public final class LogFollower {
             return page.lines().getFirst().generation();
         }
 
-        private void add(String box, OutputLine line, boolean followsMissed) {
+        private void add(String box, OutputLine line, boolean followsMissed, boolean resumes) {
             LogEntry entry = LogEntry.of(box, line);
             boolean beginsStay = cursor.hasLeft() || !box.equals(cursor.box());
-            boolean wasRunning = !cursor.hasLeft() && cursor.kind() != OutputLine.Kind.END;
-            if (beginsStay ? !cursor.hasLeft() : wasRunning && line.kind() == OutputLine.Kind.START && !followsMissed) {
+            if (beginsStay ? !cursor.hasLeft() : !resumes && !followsMissed) {
                 entries.add(entry.gap("the last lines on box " + cursor.box() + " may be missing"));
             }
             if (beginsStay) {

@@ -63,6 +63,10 @@ public final class FakeBoxes implements LogSources {
         claim(box);
     }
 
+    void forgetLines() {
+        kept.remove(owner);
+    }
+
     void loseOwner() {
         dead.add(owner);
         owner = null;
@@ -93,7 +97,9 @@ public final class FakeBoxes implements LogSources {
         List<OutputLine> wanted = kept.getOrDefault(box, List.of()).stream()
                 .filter(line -> query.wants(line.generation(), line.position()))
                 .toList();
-        return CompletableFuture.completedFuture(
-                new OutputPage(wanted.subList(0, Math.min(PAGE, wanted.size())), false, wanted.size() > PAGE, null));
+        boolean resumes = kept.getOrDefault(box, List.of()).stream()
+                .anyMatch(line -> query.names(line.generation(), line.position()));
+        return CompletableFuture.completedFuture(new OutputPage(
+                wanted.subList(0, Math.min(PAGE, wanted.size())), resumes, false, wanted.size() > PAGE, null));
     }
 }

@@ -124,8 +124,20 @@ class LogFollowerTest {
     void aRunWhoseEndWasLostWithItsGuardIsAGap() throws Exception {
         boxes.write(Kind.START, "start");
         boxes.write(Kind.STDOUT, "1");
+        assertThat(read()).isEqualTo("1");
+        boxes.forgetLines();
         boxes.run("2");
-        assertThat(read()).isEqualTo("1 GAP 2");
+        assertThat(read()).isEqualTo("GAP 2");
+    }
+
+    @Test
+    void aWholeRunThatItsBoxHasForgottenIsAGap() throws Exception {
+        boxes.run("1");
+        assertThat(read()).isEqualTo("1");
+        boxes.run("crash");
+        boxes.forgetLines();
+        boxes.run("2", "3", "4");
+        assertThat(read()).isEqualTo("GAP 2 3 4");
     }
 
     @Test

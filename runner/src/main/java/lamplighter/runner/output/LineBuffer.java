@@ -82,14 +82,18 @@ final class LineBuffer {
     /** It gives at least one line, if there is any. */
     OutputPage read(OutputQuery query, int mostBytes) {
         var lines = new ArrayList<OutputLine>();
+        boolean resumes = query.names(droppedGeneration, droppedPosition);
         int next = 0;
         for (int size = 0; next < records.position() && size < mostBytes; next = after(next)) {
             if (isWanted(next, query)) {
                 lines.add(lineAt(next));
                 size += after(next) - next;
+            } else {
+                resumes |= query.names(records.getLong(next + GENERATION), records.getLong(next + POSITION));
             }
         }
-        return new OutputPage(lines, query.wants(droppedGeneration, droppedPosition), next < records.position(), null);
+        return new OutputPage(
+                lines, resumes, query.wants(droppedGeneration, droppedPosition), next < records.position(), null);
     }
 
     private boolean isWanted(int record, OutputQuery query) {

@@ -136,6 +136,19 @@ class KeptOutputTest {
     }
 
     @Test
+    void aReaderDoesNotResumeOnceItsAppHasBeenForgotten() {
+        write(0, 1);
+        OutputLine read = all(0).lines().getLast();
+        var after = new OutputQuery(id(0), read.generation(), read.position(), 0);
+        write(0, 1);
+        assertThat(kept.recent.read(after, 1 << 20).resumes()).isTrue();
+
+        IntStream.range(1, 100_000).forEach(app -> write(app, 1));
+        write(0, 1);
+        assertThat(kept.recent.read(after, 1 << 20).resumes()).isFalse();
+    }
+
+    @Test
     void chattyAppsCannotPushOutAQuietOnesLines() {
         write(0, 50);
         for (int app = 1; app <= 200; app++) {

@@ -20,6 +20,10 @@ public record OutputQuery(AppId app, long generation, long position, long waitMi
         waitMillis = Math.clamp(waitMillis, 0, LONGEST_WAIT.toMillis());
     }
 
+    public boolean names(long linesGeneration, long linesPosition) {
+        return linesGeneration == generation && linesPosition == position;
+    }
+
     /** A generation belongs to one box, so the two numbers order an app's lines across the fleet. */
     public boolean wants(long linesGeneration, long linesPosition) {
         return linesGeneration > generation || (linesGeneration == generation && linesPosition > position);
