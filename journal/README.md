@@ -26,6 +26,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Why the container fleet's heirs stood still](kernel-locks.md)
 - [A fleet that loses a box every 15 s](many-deaths.md)
 - [An independent test of early runs](early-runs-tested.md)
+- [An independent test of apps' output, usage and the access log](testing-output-and-usage.md)
 - [Claims that come late](late-claims.md)
 - [Releasing a slot through the beat](release-through-the-beat.md)
 - [Pacing a mass failover](mass-failover.md)

@@ -11,7 +11,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Volumes](#volumes) | 1 | 2 | 0 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
 | [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 43 |
-| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 0 | 1 | 38 |
+| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 1 | 1 | 38 |
 | [Backups and damage](#backups-and-damage) | 3 | 5 | 88 |
 | [Images and containers](#images-and-containers) | 5 | 0 | 40 |
 | [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 1 | 0 | 34 |
@@ -180,6 +180,10 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K73: with witnesses, a lost site overruns the throttle (fixed)](K73-witnessed-lost-site-overruns-the-throttle.md)
 
 ## Upgrades and changes of bucket
+
+**Open**
+
+- [After an upgrade, `apps logs` loses a box's lines once it is idle (open)](idle-guard-takes-its-lines.md)
 
 **Limits**
 
