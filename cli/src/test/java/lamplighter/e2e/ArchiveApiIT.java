@@ -48,6 +48,10 @@ class ArchiveApiIT {
             assertThat(post("reader", "wiki/import -T in.tar")).endsWith("403");
             assertThat(post("reader", "wiki/import -T in.tar -H Expect:")).endsWith("403");
             assertThat(post("reader", "wiki/export")).endsWith("403");
+            assertThat(post("panel", "wiki/export -H 'If-Match: abc'")).endsWith("412");
+            assertThat(cluster.run("volumes", "export", "wiki", "--if-match=abc")
+                            .err())
+                    .contains("the precondition failed");
             assertThat(post("panel", "nobody/export")).endsWith("404");
             assertThat(post("panel", "huge/export")).contains("use the command").endsWith("422");
 

@@ -43,7 +43,7 @@ final class ExecProcess {
                 }
                 cgroup = own;
             }
-            return follow(place.start(own, command), output);
+            return follow(place.start(own, command), own.input(), output);
         } catch (ExecutionException
                 | UncheckedIOException
                 | OutOfMemoryError e) { // The last, if there is no room for a thread.
@@ -53,9 +53,9 @@ final class ExecProcess {
         }
     }
 
-    private int follow(Process process, Consumer<byte[]> output)
+    private int follow(Process process, OutputStream stdin, Consumer<byte[]> output)
             throws IOException, InterruptedException, ExecutionException {
-        Thread feeder = Thread.ofPlatform().daemon().name("exec-input").start(() -> feed(process.getOutputStream()));
+        Thread feeder = Thread.ofPlatform().daemon().name("exec-input").start(() -> feed(stdin));
         try {
             var errors = new FutureTask<>(() -> copy(process.getErrorStream(), ExecMessages.STDERR, output));
             Thread.ofPlatform().daemon().name("exec-errors").start(errors);

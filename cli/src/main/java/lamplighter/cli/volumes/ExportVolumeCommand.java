@@ -7,6 +7,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.OperatorCommand;
 import lamplighter.node.archive.Packing;
@@ -15,6 +16,7 @@ import lamplighter.operator.volumes.Download;
 import lamplighter.operator.volumes.Export;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,6 +45,9 @@ final class ExportVolumeCommand extends OperatorCommand {
             names = "--even-if-older",
             description = "Exports what is left of a volume that the bucket has taken back to an older version.")
     private boolean evenIfOlder;
+
+    @Mixin
+    ConditionOptions conditions = new ConditionOptions();
 
     @Override
     protected int run() throws IOException {

@@ -219,6 +219,50 @@ class ExecIT {
     }
 
     @Test
+    void anEdgeThatIsStoppedLetsItFinish() {
+        Daemon leaving = cluster.edge("leaving", "--admin-token-file=" + dir.resolve("tokens"));
+        leaving.awaitAdminPort();
+        await().atMost(Cluster.PATIENCE).until(() -> leaving.admin("/readyz").statusCode() == 200);
+        var caller = new ExecCaller(leaving, "Bearer runner", app, "echo ready; read _; sleep 1");
+        callers.add(caller.awaitOutput("ready"));
+
+        leaving.signal("TERM");
+        await().atMost(Cluster.PATIENCE)
+                .until(() ->
+                        caller.hasEnded() || leaving.admin("/readyz").body().contains("draining"));
+        caller.sendLine();
+
+        assertThat(caller.awaitEnd()).isEqualTo(SUCCESS);
+        caller.close();
+        assertThat(leaving.awaitExit()).isZero();
+    }
+
+    @Test
+    void itDiesWithTheProcessThatHeldItAndTakesThatForNoEndOfInput() {
+        Daemon owner = owner();
+        ProcessHandle former = Installed.upgrade(owner);
+        await().atMost(Cluster.PATIENCE).until(() -> {
+            leave(); // The first process may have taken the last call.
+            call("echo ready; cat >/dev/null; touch /data/input-ended; sleep 7004; exit")
+                    .awaitOutput("ready");
+            return former.children().anyMatch(process -> commandLineOf(process).contains("sleep 7004"));
+        });
+        ExecCaller caller = callers.getLast();
+        Installed.upgrade(owner);
+        try {
+            former.destroyForcibly();
+
+            assertThat(caller.awaitEnd()).isEqualTo(ExecCaller.CUT);
+            await().atMost(Cluster.PATIENCE)
+                    .until(() -> !run("cat /proc/[0-9]*/cmdline; :").contains("sleep 7004"));
+            assertThat(run("ls /data")).isEmpty();
+        } finally {
+            owner.powerOff();
+            boxes.remove(owner.name());
+        }
+    }
+
+    @Test
     void theEndOfItsContainerIsNoStatusOfItsOwn() {
         assertThat(call("kill -9 $(pidof httpd); sleep 600").awaitEnd()).contains("the app's container has ended");
     }

@@ -89,7 +89,7 @@ final class ArchiveCalls {
     }
 
     private Transfer exporting(Arguments given) {
-        String app = given.forChange(false).app();
+        String app = given.forChange(true).app();
         boolean evenIfOlder = given.isOn("even_if_older");
         return exchange -> {
             checkMemory(app, exchange);

@@ -74,6 +74,11 @@ final class ExecRequest extends ProxiedRequest {
     }
 
     @Override
+    public boolean isReopened() {
+        return false;
+    }
+
+    @Override
     public boolean keepsUnreadMessages() {
         return false;
     }

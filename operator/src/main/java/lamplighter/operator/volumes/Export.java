@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
+import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppVolume;
 
@@ -20,6 +22,10 @@ public record Export(VolumeCopy copy, List<String> folders) {
     public static CompletableFuture<Export> of(
             Context context, String name, ObjectFiles files, boolean evenIfOlder, Progress progress) {
         return VolumeReport.appWithOne(context, name).thenCompose(app -> {
+            ConditionCheck.require(
+                    context.sender().conditions(),
+                    "app " + name,
+                    AppDefinitions.tagOf(app.app().ref(), app.versions()));
             List<String> folders = app.versions().current().folders();
             AppVolume recorded = app.versions().volume();
             if (recorded == null) {
@@ -43,6 +49,7 @@ public record Export(VolumeCopy copy, List<String> folders) {
 
     /** All the files of one of the {@link Orphans}. */
     public static CompletableFuture<Export> ofOrphan(Context context, String id, ObjectFiles files, Progress progress) {
+        ConditionCheck.require(context.sender().conditions(), "an orphan's app", null);
         return Session.once(
                 context,
                 session -> Orphans.find(session, id)

@@ -93,10 +93,18 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                         check(session, found);
                         return app.volumeOr(found, app.newVolume(found))
                                 .thenCompose(
-                                        volume -> change.make(app, found, volume, kind.id(unique.substring(0, 12))));
+                                        volume -> change.make(app, found, volume, kind.id(unique.substring(0, 12))))
+                                .exceptionallyCompose(failure -> unlessDeleted(app, failure));
                     });
                 }),
                 command);
+    }
+
+    /** A deleted app's volume looks damaged. A caller who repeated the change would reach the name's next app. */
+    private static CompletableFuture<String> unlessDeleted(AppAtHand app, Throwable failure) {
+        return OperatorException.is(OperatorException.Kind.UNUSABLE, failure)
+                ? app.read().thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                : CompletableFuture.failedFuture(failure);
     }
 
     private void check(Session session, AppAtHand.Found found) {

@@ -8,8 +8,11 @@ import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
+import lamplighter.operator.Progress;
+import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
@@ -92,6 +95,44 @@ class EditsTest extends WithVolumes {
 
         assertThatThrownBy(() -> world.await(paused)).hasMessageContaining("overtaken");
         assertThat(text(SHOP)).isEqualTo("newest");
+    }
+
+    /** To be told to repeat it would put the archive into the volume of the name's next owner. */
+    @Test
+    void anImportWhoseAppIsDeletedMeanwhileSaysSo() {
+        var goOn = new CompletableFuture<Void>();
+        var paused = commands(SHOP)
+                .replace(_ -> staging -> uploadOf("late").into(staging).thenCombine(goOn, (result, _) -> result));
+        world.runFor(ofSeconds(5));
+        giveTheNameToAnother();
+
+        goOn.complete(null);
+
+        assertThatThrownBy(() -> world.await(paused))
+                .hasMessageContaining("was deleted while this ran")
+                .matches(failure -> OperatorException.is(OperatorException.Kind.NOT_FOUND, failure));
+        assertThat(text(SHOP)).isEqualTo("another customer's");
+    }
+
+    @Test
+    void anExportForOneAppGetsNothingOfTheNextOfThatName() {
+        String id =
+                world.await(AppReport.ofApp(cluster.context, SHOP)).app().id().text();
+        Context caller = cluster.context.sentBy(Sender.SELF.with(new Conditions(List.of(id), null)));
+        Supplier<Export> export = () -> world.await(Export.of(caller, SHOP, new InMemory(), false, Progress.NONE));
+        assertThat(text(export.get().copy())).isEqualTo("first of " + SHOP);
+
+        giveTheNameToAnother();
+
+        assertThatThrownBy(export::get)
+                .matches(failure -> OperatorException.is(OperatorException.Kind.PRECONDITION_FAILED, failure));
+    }
+
+    private void giveTheNameToAnother() {
+        world.await(cluster.changes.deleteApp(SHOP));
+        cluster.add(SHOP, SHOP);
+        define(SHOP);
+        replace(SHOP, "another customer's");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package lamplighter.runner.cgroups;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class ExecCgroup {
     private final Cgroup run;
     private final Cgroup own;
     private final ProcessGroups groups;
+    private final ExecInput input;
 
     /** @throws IOException also if the run is gone */
     public ExecCgroup(Members.OfCgroup members, int nice) throws IOException {
@@ -26,6 +28,17 @@ public final class ExecCgroup {
                 .child(RunCgroup.MAIN + "/" + BoxCgroup.uniqueName("exec"))
                 .create();
         groups = new ProcessGroups(nice);
+        try {
+            input = new ExecInput(own);
+        } catch (IOException e) {
+            var _ = own.remove();
+            throw e;
+        }
+    }
+
+    /** In place of the process's own stream. */
+    public OutputStream input() {
+        return input;
     }
 
     /** That of the run's enclosure. */
@@ -37,7 +50,7 @@ public final class ExecCgroup {
     public Process spawn(ProcessBuilder builder) throws IOException {
         var entrances = new ArrayList<>(List.of(own.unified() + "/cgroup.procs"));
         entrances.addAll(run.legacyEntrances());
-        return groups.spawn(List.of(), builder, entrances);
+        return groups.spawnUntied(List.of(), builder.redirectInput(input.readEnd()), entrances);
     }
 
     /** Nothing can be spawned afterwards. */
@@ -47,11 +60,12 @@ public final class ExecCgroup {
     }
 
     /** Kills what is left, and waits until that is gone. */
-    public void remove() throws InterruptedException {
+    public void remove() throws IOException, InterruptedException {
         kill();
         while (groups.hasLeader() || !own.remove()) {
             Thread.sleep(LOOK_GAP);
             own.kill();
         }
+        input.discard();
     }
 }

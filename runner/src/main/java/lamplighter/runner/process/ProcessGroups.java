@@ -68,20 +68,32 @@ public final class ProcessGroups {
      */
     public synchronized Process spawn(List<String> first, ProcessBuilder builder, List<String> entrances)
             throws IOException {
-        if (killed) {
-            throw new IOException("the run has been killed");
-        }
+        checkAlive();
+        tethers.add(new Tether());
+        Process leader = spawnUntied(first, builder, entrances);
+        tethers.getLast().tie(leader.pid());
+        return leader;
+    }
+
+    /** As {@link #spawn}, for a process that something else will end if this one dies. */
+    public synchronized Process spawnUntied(List<String> first, ProcessBuilder builder, List<String> entrances)
+            throws IOException {
+        checkAlive();
         var line = new ArrayList<>(List.of("setsid", "/bin/sh", "-c", SCORE, "sh", score));
         line.addAll(first);
         line.addAll(List.of("/bin/sh", "-c", ENTER, "sh"));
         line.addAll(entrances);
         line.addAll(List.of("--", Integer.toString(nice), "nice", "-n", Integer.toString(nice - Priority.nice())));
         line.addAll(builder.command());
-        tethers.add(new Tether());
         Process leader = Program.start(builder.command(line));
-        tethers.getLast().tie(leader.pid());
         leaders.add(leader);
         return leader;
+    }
+
+    private void checkAlive() throws IOException {
+        if (killed) {
+            throw new IOException("the run has been killed");
+        }
     }
 
     /** The run's start is over, so its processes are no longer the first to be killed for memory. */

@@ -277,10 +277,10 @@ public final class Exchange {
     /**
      * Ends a WebSocket so that its client opens it again. The client gets a close frame with code 1012, and the app one with
      * 1001, once the frame on its way to the client has passed; {@link #fail} it if that takes too long. False, and nothing
-     * is done, if the reply has not begun or is no WebSocket.
+     * is done, if the reply has not begun, or is no WebSocket that {@linkplain Observer#isReopened is reopened}.
      */
     public boolean goAway() {
-        return open && reply.goAway();
+        return open && observer.isReopened() && reply.goAway();
     }
 
     void closeAppsWebSocket() {

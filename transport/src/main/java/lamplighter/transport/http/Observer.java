@@ -80,6 +80,11 @@ public interface Observer {
         return true;
     }
 
+    /** Whether a WebSocket's client can open it again elsewhere. If not, a drain waits for it as for any reply. */
+    default boolean isReopened() {
+        return true;
+    }
+
     /** Whether the app may be unable to read. */
     default boolean isFrozen() {
         return false;
