@@ -87,6 +87,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Keeping apps apart and below the guard](isolation.md)
 - [Containers without a script](containers.md)
 - [A command in a running container, and archives in the API](exec.md)
+- [An independent test of exec, archives and suspension](exec-tested.md)
 - [Sharing layers: folders or EROFS, and which fetcher](shared-layers.md)
 - [The kernel routes containers' traffic](routing-containers.md)
 - [Ordinary images run unchanged](ordinary-images.md)
