@@ -25,7 +25,8 @@ the volume of the name's next app. It now answers 404.
 
 - Six callers appended lines through a power cut, a pause, a cut from the bucket, an outage, a drain, a suspension amid a failover, a deploy, an edge's upgrade and an agent's crash.
   All 1,210 lines that they were shown were kept, and none was written twice. The checker failed on a record with a loss, and on one with a repeat.
-- An always-on app that was suspended ran none of 691 calls through those faults. A suspended volume could be exported and replaced.
+- With the fixes, boxes that dial out kept all 578 lines through five of those faults.
+- An always-on app that was suspended ran none of 691 calls in the first of those runs. A suspended volume could be exported and replaced.
 - Half an input never became final in a restart, deploy, suspension or drain, or when the current agent or the guard was killed.
 - Ten imports that were cut short changed nothing. One into a busy app replaced all, and its `undo` snapshot had the last confirmed write.
 - A command, an import and an export all outlasted an edge's upgrade.
@@ -40,7 +41,7 @@ the volume of the name's next app. It now answers 404.
 - A caller that read nothing for 70 s was cut off, with no status.
 - `apps exec` is a request, so three deaths of boxes in a row held its app back, as they would for a visitor.
 
-Not tried: boxes that dial out, witnesses, and a command aimed at an early run, beyond the calls that waited through failovers.
+Not tried: witnesses, and a command aimed at an early run, beyond the calls that waited through failovers.
 
 ## Two changed checks
 
