@@ -87,7 +87,7 @@ A third reader judged these, by reading them, up to 32125609.
 
 ## Changes since 32125609
 
-A fourth reader, who wrote none of them, judged these up to 6b51f63d, by reading. Tests that only gained cases, or followed a changed signature, are left out.
+A fourth reader, who wrote none of them, judged these up to ade111e3, by reading. Tests that only gained cases, or followed a changed signature, are left out.
 
 | check | verdict | why |
 |---|---|---|
@@ -104,6 +104,7 @@ A fourth reader, who wrote none of them, judged these up to 6b51f63d, by reading
 | `WholeApiTest` | Stricter | Volumes' export and import must have their calls. |
 | `UsageIT` | New, and narrowed twice | It awaits a held request in place of its 503, and takes another app after its second death. |
 | `AppOutputTest` | Moved, but for one case | `RateLimitTest` has three of its four. A chatty app is no longer slowed, so the case that it loses no line became one that counts what is dropped. |
+| `LogFollowerTest`, a run whose end was lost | Narrower; agreed | Its box now forgets the lines too, as it does when the guard that keeps them dies. The gap is still demanded. |
 | `docs/promises.md` | **Three phrases restored** | The four promises and every deadline stand. It had lost the wildcard's generation, the reason in a refusal, and the save that may land before an opening. It also no longer excepted held-back apps. The one new assumption, on a copied `--data`, came with boxes' return after a power cut. |
 
 ### The same reader on the changes to failover since dcc51123
