@@ -48,10 +48,44 @@ All are dcc51123. Times are seconds from the fault. Triples are heirs: when half
 
 No run broke a promise, sealed a healthy box or failed a bystander's request.
 
+## After the changes
+
+The container fleet now has [new rules for many deaths](many-deaths.md). Its first column pools two runs of the same rules: 40 deaths at a292c0b8, and 60 at 676cb719.
+
+| | containers, 100 deaths | containers, witnessed, before those rules |
+|---|---|---|
+| Seeds; orphans; heirs | 1746029385 and 3628810457; 3,305; 1,612 | 2950317744 at ca6e9250, 30 deaths; 1,145; 498 |
+| **Dark at p99; the limit** | **17.0; 10.3** | **24.5; 6.8** |
+| Dark at p50; the limit | 7.5; 6.7 | 7.3; 1.6 |
+| Dark at p99 by traffic; the longest | 15.8; 26.9 | 27.7; 34.2 |
+| Over their target | 14.9% | 89% |
+| Heard of the death | 1.0, 1.1, 14.3 | 0.7, 1.0, 12.0 |
+| Had the images | 1.0, 3.2, 20.4 | 0.8, 5.9, 30.4 |
+| Had loaded the volumes | 1.1, 1.3, 14.5 | 0.8, 1.3, 12.1 |
+| Had begun the starts | 1.6, 7.0, 20.6 | 2.8, 9.5, 30.5 |
+| Had ended them | 7.3, 12.0, 26.7 | 8.2, 15.4, 33.9 |
+| Sealed | 6.7, 7.3, 7.5 | 1.0, 1.1, 1.4 |
+| Claimed | 6.8, 7.4, 12.1 | 1.1, 1.4, 1.7 |
+| Answered | 7.6, 12.1, 26.8 | 8.3, 15.6, 33.9 |
+| Saved a write | 7.8, 12.3, 26.9 | 8.6, 15.9, 34.2 |
+| All reads, in the worse run | 0.011; 4.8 | 0.016; 8.8 |
+| All writes | 0.089; 5.3 | 0.105; 6.9 |
+| **Computing** | **65%**: starts 33, agent 15, keeper 5, guard 4, running apps 5 | **76%**: starts 38, agent 20, keeper 7, guard 4, running apps 6 |
+| **Sending** | 2% | 3% |
+| **Disk** | 0.1% | 0.0% |
+| **Waiting** | 31%: the lease 12, the app's own pauses 11, news of the death 6, other 2 | 14%: the app's own pauses 8, news of the death 4, other 2 |
+| Steal: heirs; edges; the hub | 2%; 10%; 15% and 3% | 7%; 17%; 16% |
+| **Why the last tenth were last** | More work: 4.0 core-seconds of starts against 2.3, with the same steal. Of 162, 78 had to unpack an image, 19 had over 5 core-seconds, 17 needed the network, 16 began no early run, and 8 had an heir that died too. | The same. Of 50, 29 had to unpack an image, and 10 had over 5 core-seconds. |
+| Bystanders' failed requests | 0 | 2,193, all `overloaded` answers of one busy orphan that was still dark |
+
+No run broke a promise or sealed a healthy box, and each found all 450 databases whole.
+
+**The new rules did not move the p99.** With the same 40 deaths they cut the misses from 19 to 11%. But the longer run missed 18%: 4% in its first ten deaths, and 19 to 22% in each later ten. So the decay levels off, and is not gone.
+
 ## The witnessed site
 
 **The earlier diagnosis was a symptom.** Survivors had written 2,200 beats in five seconds, and the plan was to hold those back. But the simulator writes none of them, and on quiet hosts the same code wrote 767.
-The store's log of the slow run shows why. At 3.1 s, boxes on all 16 VMs gave up their witnesses within the same fifth of a second, so the cause was an edge, not the boxes. With one edge lost, a box needs both others, and gives up after 0.4 s without a vouch.
+The store's log of the slow run shows why. At 3.1 s, boxes on all 16 VMs began to give up their witnesses within the same fifth of a second, which points to an edge. With one edge lost, a box needs both others, and gives up after 0.4 s without a vouch.
 It then beats to drop the term, to end the ride, and to name a new term. Meanwhile it has the long lease, and so must also beat before it serves a claim.
 
 | option | verdict |
@@ -69,7 +103,7 @@ It then beats to drop the term, to end the ride, and to name a new term. Meanwhi
 | Dark p50; p99 | 2.66; 3.16 | 2.52; **3.91** |
 | Healthy boxes sealed | 0 | **5**, on three VMs, 2.2 to 2.7 s after the fault. 5 bystanders' reads failed. |
 
-So the thread has more room, but **no gain in dark time was shown**: the second run (seed 811406237) had busier hosts, and its edges' cores were faster. A run of the older code on those hosts was stopped before its fault, to make room for the container fleet.
+So the thread has more room, but **no gain in dark time was shown**: the second run (seed 811406237) had busier hosts, and its edges' cores seem faster. A run of the older code on those hosts was stopped before its fault, to make room for the container fleet.
 A flight recorder ran in the edges in both, and in one box of each VM in the first.
 
 ## A power cut of every box
@@ -86,3 +120,34 @@ At dcc51123 and seed 1873340519, all 600 boxes were killed, and started 10 s lat
 
 For the first 10 s every core was full, and the store idle: 25 agents and their guards share 8 cores, and each pair used 6.7 s of CPU in all. From the 15th to the 23rd second the store throttled a third of the calls.
 Seals, first beats and 8,192 claims with their reads need 6 s of its 3,000 requests a second. A box with a core of its own would start about three times as fast, which was not measured.
+
+## What stands in the way
+
+| | times the limit, at p99 | what, and the measurement |
+|---|---|---|
+| Containers | 1.65 | **The work is uneven.** Half of the heirs are done 1 s after the limit, and the last tenth take 15 s on average. Half of those lack an image, against one in six of the rest. [Planned work should stop](many-deaths.md#what-stands-in-the-way) on a box that has orphans. |
+| Containers, witnessed | 3.6 | **The heirs' cores,** which are idle for only 14% of the time. No lease hides the starts, and our own three processes take 31% of the core beside the starts' 38%. By its threads, about two fifths of an agent's share is relaying, and a fifth the protocol. |
+| A lost site | 1.14 | **The lease,** for two thirds of the time. The target is met on quiet hosts, by 0.15 s in one run. |
+| A lost site, witnessed | 1.7 | **Each heir's own work on the news.** Claims began at 1.5 s, and at 1.0 s in the simulator, while 25 agents filled 8 cores. Signatures were 21% of their protocol threads' samples, and JSON 12%. A stall of 0.4 s at an edge still makes every box beat, against rule 27. |
+| A power cut | about 4, against the store's 6 s | The agents' start, and then the throttle. |
+
+## Not measured
+
+- The container fleet at 80% of its peak, which `bench.machines` cannot find, or with volumes over 64 MiB
+- The witnessed container fleet with the new rules
+- The default site after ca673856
+
+## Earlier figures from one machine
+
+These stood in the manual. All are builds of 0.7.0 from before the rules for many deaths, with every box on one VM.
+
+| fleet | deaths | p50 | p99 | apps over their target |
+|---|---|---|---|---|
+| 900 apps on 30 boxes | 10 | 9.4 | 25.5 | 57% |
+| A later build, on a busy host: [failed](honest-container-fleet.md#a-later-run-that-failed) | 10 | 15.4 | 43 of 347 never came back | 77% |
+| 300 apps on 12 boxes, up to 4 MiB, busy | 3 | 7.6 | 12.4 | 19% |
+| 40 apps on 5 boxes at 80% of the peak, busy; other apps lost 11,721 requests | 3 | 15.3 | 2 of 34 never came back | 84% |
+| The same at light load with witnesses, busy | 2 | 6.0 | 32.1 | 94% |
+| 16 apps on one base image, on 2 boxes, busy | 1 | 12.5 | 17.8 | 94% |
+
+With 0.6.1 and no volumes, 40 apps on 5 boxes gave 15.3 and 28.1 s over two deaths, and 89% were over their target.
