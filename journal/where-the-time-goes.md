@@ -81,6 +81,7 @@ The container fleet now has [new rules for many deaths](many-deaths.md). Its fir
 No run broke a promise or sealed a healthy box, and each found all 450 databases whole.
 
 **The new rules did not move the p99.** With the same 40 deaths they cut the misses from 19 to 11%. But the longer run missed 18%: 4% in its first ten deaths, and 19 to 22% in each later ten. So the decay levels off, and is not gone.
+In that run a few slots were claimed only at 12.1 s, and five claims of one of them lost a race. That was not traced.
 
 ## The witnessed site
 
@@ -106,6 +107,17 @@ It then beats to drop the term, to end the ride, and to name a new term. Meanwhi
 So the thread has more room, but **no gain in dark time was shown**: the second run (seed 811406237) had busier hosts, and its edges' cores seem faster. A run of the older code on those hosts was stopped before its fault, to make room for the container fleet.
 A flight recorder ran in the edges in both, and in one box of each VM in the first.
 
+**The beats still come when an edge is short of CPU.** In a last run, at 0a2c4d26 with seed 1297460835, the edges lost 21% to steal, the heirs 6% and the hub none. Boxes dropped their witnesses from 1.5 s on,
+wrote 1,900 beats in two seconds, and the store throttled 1,700 calls. Dark was 3.20 s at p50, **4.27 s** at p99 and 8.01 s at most. No promise was broken, no healthy box sealed, and no bystander's request failed.
+
+| heirs in that run | half | 90% | the last |
+|---|---|---|---|
+| Sealed | 1.4 | 1.4 | 1.4 |
+| Claimed | 3.1 | 3.6 | 4.2 |
+| Answered | 3.8 | 4.1 | 8.0 |
+
+They computed for 34% of the time, sent for 3%, and waited for 57%: 23 for the lease, 14 for the claim and 19 for the answer. Why a few answers came 4 s after their claims was not traced. Their heirs' VMs were mostly idle.
+
 ## A power cut of every box
 
 At dcc51123 and seed 1873340519, all 600 boxes were killed, and started 10 s later with their disks. No promise was broken and no healthy box sealed, but **99% were served only 25.5 s after the power returned, against a target of 12 s.**
@@ -128,7 +140,7 @@ Seals, first beats and 8,192 claims with their reads need 6 s of its 3,000 reque
 | Containers | 1.65 | **The work is uneven.** Half of the heirs are done 1 s after the limit, and the last tenth take 15 s on average. Half of those lack an image, against one in six of the rest. [Planned work should stop](many-deaths.md#what-stands-in-the-way) on a box that has orphans. |
 | Containers, witnessed | 3.6 | **The heirs' cores,** which are idle for only 14% of the time. No lease hides the starts, and our own three processes take 31% of the core beside the starts' 38%. By its threads, about two fifths of an agent's share is relaying, and a fifth the protocol. |
 | A lost site | 1.14 | **The lease,** for two thirds of the time. The target is met on quiet hosts, by 0.15 s in one run. |
-| A lost site, witnessed | 1.7 | **Each heir's own work on the news.** Claims began at 1.5 s, and at 1.0 s in the simulator, while 25 agents filled 8 cores. Signatures were 21% of their protocol threads' samples, and JSON 12%. A stall of 0.4 s at an edge still makes every box beat, against rule 27. |
+| A lost site, witnessed | 1.7 to 2.2 | **Each heir's own work on the news.** Claims began at 1.5 s, and at 1.0 s in the simulator, while 25 agents filled 8 cores. Signatures were 21% of their protocol threads' samples, and JSON 12%. A stall of 0.4 s at an edge still makes every box beat, against rule 27. |
 | A power cut | about 4, against the store's 6 s | The agents' start, and then the throttle. |
 
 ## Not measured
