@@ -18,7 +18,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [HTTP](#http) | 3 | 3 | 53 |
 | [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 1 | 1 | 75 |
 | [Stores](#stores) | 1 | 3 | 19 |
-| [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 48 |
+| [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 49 |
 | [Placement and starts](#placement-and-starts) | 8 | 0 | 59 |
 | [Leases and failover](#leases-and-failover) | 10 | 2 | 53 |
 
@@ -689,6 +689,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K39: a pause by cgroup v1's freezer lets apps run for an instant](K39-v1-freezer-runs-apps-for-an-instant.md)
 - [K66: a new guard is given up while it warms up](K66-new-guard-is-given-up-as-it-warms-up.md)
 - [N18: `GuardIT` failed now and then, and an agent that had lost its guard could wait for ever](N18-guardit-fails-now-and-then.md)
+- [A late box wrote its beat over the frozen one in a move](seed-93004222-beat-thaws-in-the-source.md)
 
 ## Placement and starts
 

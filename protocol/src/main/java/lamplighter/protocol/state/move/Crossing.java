@@ -69,7 +69,10 @@ public final class Crossing implements Bucket {
     /** The keys that are rewritten and were seen in the target. Other writes try the source first. */
     private final Set<String> crossed = new HashSet<>();
 
-    /** Those whose frozen versions are known to be marked. */
+    /** The beats that were read frozen. Their readers have the frozen object's own tag, so the source would accept their writes. */
+    private final Set<String> frozenBeats = new HashSet<>();
+
+    /** The keys whose frozen versions are known to be marked. */
     private final Set<String> outdated = new HashSet<>();
 
     private final Map<String, Integer> writes = new HashMap<>();
@@ -153,6 +156,9 @@ public final class Crossing implements Bucket {
     }
 
     private GetResult show(String key, GetResult.Found found, @Nullable ETag known, StoreTime now) {
+        if (key.startsWith(Beat.PREFIX) && Frozen.isOne(found.body())) {
+            frozenBeats.add(key);
+        }
         Frozen version = shownAs(key, found);
         return version.knownAs().equals(known)
                 ? new GetResult.Unchanged(now)
@@ -185,7 +191,10 @@ public final class Crossing implements Bucket {
                 outdateAfter(result, key, reply::accept, () -> reply.accept(result));
             }
         });
-        if (write.replaces() == null || crossed.contains(key) || isForItsWriterToTake(key)) {
+        if (write.replaces() == null
+                || crossed.contains(key)
+                || frozenBeats.contains(key)
+                || isForItsWriterToTake(key)) {
             across.run();
             return;
         }

@@ -17,6 +17,7 @@ import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
+import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.CheckedGet;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
@@ -31,7 +32,7 @@ class CrossingTest {
 
     private final TestWorld world = new TestWorld(1);
     private final BucketMove move = new BucketMove(
-            "m", new BucketAddress("s3://to", null), BucketMove.Stage.BEGUN, new StoreTime(0), 0, 0, List.of());
+            "m", new BucketAddress("s3://to", null), BucketMove.Stage.BEGUN, new StoreTime(0), 0, 3_600_000, List.of());
     private final List<Object> replies = new ArrayList<>();
     private final Context context = new HeldCalls(world.context("node")) {
         @Override
@@ -97,6 +98,22 @@ class CrossingTest {
 
         assertThat(replies).singleElement().isInstanceOf(ConditionalWrite.Landed.class);
         assertThat(world.body("to/" + move.root() + KEY)).isEqualTo(body);
+    }
+
+    @Test
+    void aFrozenBeatThatWasReadIsReplacedInTheTargetEvenBeforeItsWritersTurn() {
+        String key = "beats/b";
+        var version = new Frozen(new ETag("old"), new StoreTime(0), new byte[] {1}, null);
+        world.store(key, version.inSource(move, key, null).body());
+        byte[] next = {2};
+
+        crossing.get(
+                key, null, read -> crossing.put(new Write(key, ((GetResult.Found) read).tag(), next), replies::add));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(replies).singleElement().isInstanceOf(PutResult.Applied.class);
+        assertThat(Frozen.isOne(world.body(key))).isTrue();
+        assertThat(world.body("to/" + move.root() + key)).isEqualTo(next);
     }
 
     private Crossing crossingFrom(Context source) {
