@@ -62,6 +62,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Undoing 0.6.1's damage to a mass failover](lost-site.md), and [leaving only the claim after the seal](only-the-claim.md)
 - [One pace for a lost site, and standbys that have read ahead](one-pace.md)
 - [An outside record of 0.7.0, and an independent test of its failover](outside-record-0.7.0.md)
+- [The outside audit of 0.7.0](outside-audit-of-the-release.md)
 - [What the fixes of 0.6.1 cost](costs-0.6.1.md), and [leads that nobody has followed](leads-0.6.1.md)
 - [A history of events](events.md), which did not ship
 
