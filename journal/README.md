@@ -184,6 +184,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 
 ## Measurements
 
+- [The release figures of 0.7.0](release-figures-0.7.0.md)
 - [The release figures of 0.6.0](release-figures-0.6.0.md)
 - [What 0.6.0 costs](costs-0.6.0.md)
 - [The container fleet, and judging format 3](container-fleet.md)
