@@ -25,3 +25,31 @@ Between the medians, the p99 is 0.35 s below 0.6.1's, and 0.99 s below the first
 - The host was busy in the second and third rounds. The waits were not kept apart for the two builds.
 - **In the third round a new edge of 0.7.0 took 20.3 s to serve.** The host may be the cause, but the logs were not kept, so it was not traced.
 - The longest dark times are about two leases. [An heir that dies too](one-pace.md#the-result) does that in the simulator; these were not traced.
+
+## Suspensions, logs, exec and dialling out
+
+`python3 -m bench.NAME --apps N` at 92297406, once at each size. They ran side by side on four cores each, and waited 1 s. All passed their checks. Pairs are the median and the longest.
+
+| name | | 40,000 apps | 1,000,000 |
+|---|---|---|---|
+| `suspensions` | Suspending through the API | 0.70; 1.05 | 0.66; 1.01 |
+| | Resuming | 0.51; 0.81 | 0.53; 0.85 |
+| | `apps suspend` | 2.48; 3.62 | 2.48; 2.85 |
+| | `apps resume` | 2.29; 2.70 | 2.14; 2.74 |
+| | `status --strict` | 1.46; 1.57 | 1.49; 2.03 |
+| | `GET /v1/fleet` | 0.28; 0.73 | 0.30; 0.59 |
+| `logs` | From the app's write to `apps logs -f` | 0.014; 0.029 | 0.014; 0.033 |
+| | `GET logs?last=100` | 0.20; 0.29 | 0.19; 0.32 |
+| | `apps logs` | 1.13; 1.24 | 1.10; 1.12 |
+| `execs` | An empty command through the API | 0.108; 0.194 | 0.107; 0.189 |
+| | 256 MiB of output | 1.87; 2.05 | 1.80; 1.92 |
+| | `apps exec` | 0.89; 1.18 | 0.88; 0.99 |
+| `dial_out` | A request's CPU, dialling over listening; with `--swap` | 1.024; 1.015, each ± 0.017 | |
+| | Longest dark time if the box listens; dials out | 6.98; 7.40 | |
+
+The empty command is slower than [an earlier build's 86 ms](exec.md#figures), which had more cores. Why was not traced.
+
+## Not run
+
+The container fleet on one VM, so [its failed run](honest-container-fleet.md#a-later-run-that-failed) is still the last there. Nor were witnessed deaths run again.
+A first run of `bench/proxy/run` did not start, for want of wrk.
