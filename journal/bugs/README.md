@@ -18,7 +18,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [HTTP](#http) | 3 | 3 | 53 |
 | [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 1 | 1 | 75 |
 | [Stores](#stores) | 1 | 3 | 19 |
-| [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 49 |
+| [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 50 |
 | [Placement and starts](#placement-and-starts) | 8 | 0 | 59 |
 | [Leases and failover](#leases-and-failover) | 10 | 2 | 53 |
 
@@ -690,6 +690,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K66: a new guard is given up while it warms up](K66-new-guard-is-given-up-as-it-warms-up.md)
 - [N18: `GuardIT` failed now and then, and an agent that had lost its guard could wait for ever](N18-guardit-fails-now-and-then.md)
 - [A late box wrote its beat over the frozen one in a move](seed-93004222-beat-thaws-in-the-source.md)
+- [A binding that the target lost was copied again from the source](seed-93106238-lost-binding-is-copied-again.md)
 
 ## Placement and starts
 

@@ -75,6 +75,9 @@ public final class Crossing implements Bucket {
     /** The keys whose frozen versions are known to be marked. */
     private final Set<String> outdated = new HashSet<>();
 
+    /** The keys, but for pages and beats, that this node has tried to write in the target. It may learn of its success by a read. */
+    private final Set<String> sentAcross = new HashSet<>();
+
     private final Map<String, Integer> writes = new HashMap<>();
     private final LocalTick turn;
     private final Runnable whenOver;
@@ -104,7 +107,11 @@ public final class Crossing implements Bucket {
                 if (!(result instanceof Failure) && !isPage(key)) {
                     crossed.add(key);
                 }
-                reply.accept(result);
+                if (result instanceof GetResult.Found && sentAcross.contains(key) && !outdated.contains(key)) {
+                    outdate(key, reply::accept, () -> reply.accept(result));
+                } else {
+                    reply.accept(result);
+                }
             }
         });
     }
@@ -246,6 +253,9 @@ public final class Crossing implements Bucket {
     }
 
     private void putAcross(Write write, Consumer<PutResult> reply) {
+        if (!isPage(write.key()) && !write.key().startsWith(Beat.PREFIX)) {
+            sentAcross.add(write.key());
+        }
         Runnable cross = () -> readToFreeze(
                 write.key(), reply::accept, found -> putOver(found, write, reply), () -> target.put(write, reply));
         if (write.replaces() == null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestWorld;
@@ -114,6 +115,38 @@ class CrossingTest {
         assertThat(replies).singleElement().isInstanceOf(PutResult.Applied.class);
         assertThat(Frozen.isOne(world.body(key))).isTrue();
         assertThat(world.body("to/" + move.root() + key)).isEqualTo(next);
+    }
+
+    @Test
+    void aWriterDoesNotReadItsWriteBackBeforeTheFrozenVersionIsOutdated() {
+        String key = "rosters/choices";
+        var version = new Frozen(new ETag("old"), new StoreTime(0), new byte[] {1}, null);
+        world.store(key, version.inSource(move, key, null).body());
+        var isWritable = new AtomicBoolean();
+        Crossing writer = crossingFrom(
+                new HeldCalls(context) {
+                    @Override
+                    public void put(Write write, Consumer<PutResult> reply) {
+                        if (isWritable.get() || !Frozen.isOne(write.body())) {
+                            context.bucket().put(write, reply);
+                        } else {
+                            reply.accept(new Failure(Failure.Kind.UNAVAILABLE, "500"));
+                        }
+                    }
+                }.context());
+        writer.put(new Write(key, new ETag("old"), new byte[] {2}), replies::add);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(world.body("to/" + move.root() + key)).containsExactly(2);
+
+        writer.get(key, null, replies::add);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(replies).hasSize(2).hasOnlyElementsOfType(Failure.class);
+
+        isWritable.set(true);
+        writer.get(key, null, replies::add);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(replies.getLast()).isInstanceOf(GetResult.Found.class);
+        assertThat(Frozen.decode(world.body(key)).orElseThrow().outdatedBy()).isEqualTo(move.id());
     }
 
     private Crossing crossingFrom(Context source) {
