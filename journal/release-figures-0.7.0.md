@@ -49,6 +49,11 @@ Between the medians, the p99 is 0.35 s below 0.6.1's, and 0.99 s below the first
 
 The empty command is slower than [an earlier build's 86 ms](exec.md#figures), which had more cores. Why was not traced.
 
+## A request through the edge
+
+`CORES=4 bench/proxy/run 40000 small` had the edges of 92297406 and 0.6.1 take turns on one core, for nine rounds of 4 s, before boxes of 0.6.1. It waited under 1 s, and no request failed.
+For each second of CPU, 0.7.0 served a median of 26,855 requests (24,192 to 28,942), and 0.6.1 served 26,285 (24,693 to 28,838). The difference is within the noise. A box's cost was not compared.
+
 ## Not run
 
 The container fleet on one VM, so [its failed run](honest-container-fleet.md#a-later-run-that-failed) is still the last there. Nor were witnessed deaths run again.
