@@ -12,6 +12,11 @@ All nine images of `hosting/build-images` served at dcc51123. Each of the eight 
 
 `stress/k27-box-short-of-cpu-is-sealed` is [an open bug](bugs/K27-boxes-short-of-cpu.md). It fails on 0.6.1 too, and its control passes.
 
+Two drills ran last, and the counts above leave them out. `failover/new-warden-moves-dark-orphans` passed at 676cb719.
+**`failover/deaths-at-peak-starve-the-starts` failed** at 9b886861, on ten cores that it shared, at a load of 91: 22 of 168 samples never came back, and 35,463 requests of bystanders failed. [It failed before too](kernel-locks.md#at-the-peak).
+
+The archive of 9b886861 ran the tutorial outside the checkout.
+
 ## Failed at first
 
 | script | why | afterwards |
@@ -42,7 +47,6 @@ Each keeps its verdict, limits and load. A second reader went through the differ
 
 | scripts | why |
 |---|---|
-| `failover/deaths-at-peak-starve-the-starts` | It is a drill that needs ten cores to itself. `failover/new-warden-moves-dark-orphans`, which the counts above leave out too, passed at 676cb719. |
 | `stores/minio-box-cut-…`, `minio-drive-blip-…`, `minio-write-outage-…`, `doctor-deletes-…`, `core/stale-seal-…`, `p1-…` | Their store is refused. |
 | `recovery/k10-…`, `recover-raises-format-…` | Their release is refused. |
 | `core/load-and-check`, `core/earlier-commit-…`, `stress/commits-to-large-slots-…` | They read bindings of format 2. |

@@ -78,3 +78,20 @@ A campaign at 1ac2b570 failed twice, both times during a `cluster move`.
 |---|---|---|
 | 20578578 | `NoCrash` | A deletion's note was created in the source, copied and marked as outdated, which is right. But volumes' keys lie beside the move's root, and the simulator watched only beneath it, so it missed the copy. It now sees it (676cb719), and the seed passes. |
 | 20578062 | `BystandersUndisturbed` | Bindings were unwritable for 17 s, and one of the move's buckets was away. 4.6 s after the first fault had ended, a box stopped an app whose binding it had been unable to write for 15 s. Two other boxes gave slots up then too. Nothing was lost. Whether the checker should have excused it was not traced. |
+
+## Before the release
+
+**The aim of 20,000 small seeds and 100 of the reference size, all passing, is still not met.** Each campaign was stopped early, on a shared machine, and none of the reference size ran.
+
+| at | from seed | ran | failed |
+|---|---|---|---|
+| 01722430, the first run | 93000000 | 10,474 | 1 |
+| 9b886861 | 93100000 | 9,780 | 2 |
+
+| seed | checker | cause | fix |
+|---|---|---|---|
+| 93004222 | `NoCrash` | [A late box wrote its beat over the frozen one in a move.](bugs/seed-93004222-beat-thaws-in-the-source.md) | 9b886861. The seed passes. |
+| 93106238 | `GenerationsRise` | [A binding that a move's target lost was copied again.](bugs/seed-93106238-lost-binding-is-copied-again.md) | 5464b094. The seed passes. No campaign has run since. |
+| 93108172 | `RollbackHalts` | The store lost everything and was recovered, and then restarted with its older disk. The edge reported that the catalog had gone back, and that the bucket held another cluster. Boxes that had restarted remembered nothing, and one would still serve 23 s later. | **Open, and only read, not traced.** An edge probably cannot halt a fleet that it takes for another's. It has no test or known issue yet. |
+
+Neither fix has had a second reader.
