@@ -184,6 +184,8 @@ class UpgradeIT {
 
     @Test
     void aBoxKeepsTheKeysThatTheRosterSaysItHas() {
+        // Only the keys may stand in the way. On a short lease, a busy machine gives the box other reasons to refuse.
+        cluster.ok("cluster", "set", "lease=20s");
         String keys = dir.resolve("secret.key").toString();
         cluster.ok("secrets", "keygen", keys);
         Daemon box = cluster.box("a", "--secret-key-file", keys);
