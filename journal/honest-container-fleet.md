@@ -107,3 +107,21 @@ shared layers nor early runs. With 75 it gave 10.29 and 15.53 s, and 682 request
 - 100 deaths, volumes over 512 MiB, and any finished run with volumes over 158 MiB
 - The full fleet with witnesses, with 0.6.1, or with a lost site. 0.6.1 unpacks each image whole, which would take about 150 GB.
 - Whether an earlier p99 of 19.7 s with tiny images, and a growth in descriptors, were real
+
+## The release on one VM, which failed too
+
+`deaths-short`, cut to ten deaths and volumes of 64 MiB, ran at 9dcf111a on an idle 32-core VM (seed 224330878). The VM was 53% busy, and its cores waited 55 s in all for the host's.
+
+| | |
+|---|---|
+| Dark p50; p90 | 14.6; 31.5 s, and 71% over their target |
+| Never back | 10 of 337 orphans |
+| Bystanders' failed requests | 2,258, nearly all of one app that was killed for memory |
+| Databases read through and found whole | 370 of 450. The rest were not confirmed either way. |
+| The median orphan | Image at 1.1 s, running at 6.5, claimed at 7.0, loaded at 10.6, answered at 13.5 |
+| Misses by cause | 81 waited for a turn, 56 were slow after the adoption, 40 had no early run, and 27 waited for an image. |
+
+The drill failed `nothing_else_breaks`: two of its faults missed a `sleep 1` of the box that they struck. It reported no other broken rule.
+
+With a kernel for each box, nearly the same code gives [7.5 s at p50](where-the-time-goes.md). On one VM, 27592fe1 gave 9.4 s and brought every orphan back, and both runs since have given about 15 s.
+So something after 27592fe1 probably made the shared kernel's case worse. It was not traced.
