@@ -1,6 +1,6 @@
 """Upgrades a fleet on loopback from an older release to this checkout, under load, and checks every answer.
 
-From format 3, nodes are upgraded one by one, and the format is raised while an old command and an old edge are paused.
+From format 3 or 4, nodes are upgraded one by one, and the format is raised while an old command and an old edge are paused.
 From an earlier format, the bucket is converted in a planned stop. It prints how long hostnames were dark. It exits 1
 if a confirmed commit or a hostname is lost, a generation falls, a request fails outside that stop, the stop is over
 60 s, or the older release is not shut out at the end.
@@ -199,7 +199,7 @@ def exported(fleet: Fleet, release: Path) -> list[list[str]]:
 
 
 def roll(fleet: Fleet, old: Path, installed: Path, load: Load) -> None:
-    """Takes the steps of docs/upgrading.md, from format 3."""
+    """Takes the steps of docs/upgrading.md, from format 3 or 4."""
     load.await_round()
     load.may_be_dark = False
     stray = Node(fleet.processes, "edge", "stray", pool="pool-0")
@@ -291,7 +291,7 @@ def main() -> int:
         start_old(fleet, installed, hostnames, options.set)
         load = Load(random.sample(hostnames, min(SAMPLE, len(hostnames))), fleet.edges)
         try:
-            if "format 3" in fleet.must(old, "--version"):
+            if any(f"format {number}" in fleet.must(old, "--version") for number in (3, 4)):
                 roll(fleet, old, installed, load)
             else:
                 convert(fleet, old, load)

@@ -171,11 +171,11 @@ class CommandsIT {
     void aNewerFormatIsRefused() {
         try (var cluster = Cluster.start(dir);
                 var storedObjects = cluster.storedObjects()) {
-            storedObjects.overwrite("cluster", "{\"format\":5,\"id\":\"future\"}");
+            storedObjects.overwrite("cluster", "{\"format\":6,\"id\":\"future\"}");
             var before = storedObjects.tags("");
 
             for (String command : List.of("init", "hosts add a.example", "cluster set lease=9s", "status", "recover")) {
-                assertRefused(cluster.run(command.split(" ", -1)), 1, "has format 5");
+                assertRefused(cluster.run(command.split(" ", -1)), 1, "has format 6");
             }
 
             assertThat(storedObjects.tags("")).isEqualTo(before);

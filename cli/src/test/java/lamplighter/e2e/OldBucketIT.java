@@ -28,7 +28,7 @@ class OldBucketIT {
             Daemon edge = cluster.edge("e0");
             assertThat(cluster.run("hosts", "export").err()).contains("run 'lamplighter cluster upgrade'");
 
-            assertThat(cluster.ok("cluster", "upgrade")).contains("now has format 4, with " + hostnames + " hostnames");
+            assertThat(cluster.ok("cluster", "upgrade")).contains("now has format 5, with " + hostnames + " hostnames");
 
             for (String hostname : List.of("shop.example", "any.shop.example", "moved.example")) {
                 JsonNode answer = edge.served(hostname);

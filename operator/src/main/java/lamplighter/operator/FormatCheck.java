@@ -8,9 +8,9 @@ public final class FormatCheck {
     private FormatCheck() {}
 
     /** @param what names the feature, as in "a request id" */
-    public static void requireNewest(Roster roster, String what) {
-        if (roster.format() < Format.NEWEST) {
-            throw OperatorException.conflict(Format.tooOld(roster.format(), what));
+    public static void require(Roster roster, int format, String what) {
+        if (roster.format() < format) {
+            throw OperatorException.conflict(Format.tooOld(roster.format(), format, what));
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.ChoiceLog;
@@ -31,7 +32,7 @@ public final class RosterConditions {
         if (request.isEmpty()) {
             return true;
         }
-        FormatCheck.requireNewest(roster, "a precondition or request id for boxes or settings");
+        FormatCheck.require(roster, Format.V4, "a precondition or request id for boxes or settings");
         if (ConditionCheck.isRepeat(
                 request.get(),
                 made(roster).stream().map(ChoiceLog.Entry::request).toList())) {

@@ -117,7 +117,7 @@ public final class StoredVolumes {
 
     /** For a living app that lacks the record of its volume. */
     public static CompletableFuture<Optional<AppVolume>> takeBackLatest(Context context, Roster roster, AppId app) {
-        return roster.format() < Format.NEWEST
+        return roster.format() < Format.V4
                 ? completedFuture(Optional.empty())
                 : list(context, roster.settings().volumeBuckets(), AppVolume.idPrefix(app))
                         .thenCompose(found -> Optional.ofNullable(latest(found).get(app))

@@ -141,8 +141,12 @@ public final class TestCluster {
 
     /** One that 0.6.1 made, and that has yet to be upgraded. */
     public static TestCluster ofFormat3(long seed, int slotLimit) {
+        return ofFormat(Format.OLDEST, seed, slotLimit);
+    }
+
+    public static TestCluster ofFormat(int format, long seed, int slotLimit) {
         var cluster = new TestCluster(new TestWorld(seed), UnaryOperator.identity());
-        cluster.world.await(Init.run(cluster.context, slotLimit, CatalogHead.USUAL_PAGE_SIZE, Format.OLDEST));
+        cluster.world.await(Init.run(cluster.context, slotLimit, CatalogHead.USUAL_PAGE_SIZE, format));
         return cluster;
     }
 
@@ -398,7 +402,7 @@ public final class TestCluster {
 
         @Override
         public int newestFormat() {
-            return oldGuards.contains(box) ? Format.OLDEST : Format.NEWEST;
+            return oldGuards.contains(box) ? Format.NEWEST - 1 : Format.NEWEST;
         }
 
         @Override

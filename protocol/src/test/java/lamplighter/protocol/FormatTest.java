@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
@@ -165,7 +166,7 @@ class FormatTest {
         assertThat(new Cluster(2, "c").objection()).contains("format 2", "cluster upgrade");
         assertThat(new Cluster(3, "c").objection()).isNull();
         assertThat(new Cluster(4, "c").objection()).isNull();
-        assertThat(new Cluster(5, "c").objection()).contains("format 5", "upgrade Lamplighter");
+        assertThat(new Cluster(6, "c").objection()).contains("format 6", "upgrade Lamplighter");
     }
 
     @Test
@@ -200,12 +201,23 @@ class FormatTest {
         assertThat(Json.decode(Json.encode(grown), Grown.class)).contains(grown);
     }
 
+    record GrownAgain(
+            @Format4 @Nullable String earlier,
+            @Format5 @Nullable String later) {}
+
+    @Test
+    void aRecordStatesTheNewestFormatThatItUses() {
+        assertThat(Json.formatOf(Json.encode(new GrownAgain("a", null)))).contains(4);
+        assertThat(Json.formatOf(Json.encode(new GrownAgain("a", "b")))).contains(5);
+        assertThat(Json.formatOf(Json.encode(new GrownAgain(null, "b")))).contains(5);
+    }
+
     @ParameterizedTest
     @MethodSource("goldens")
     void anObjectOfALaterFormatIsNotDecoded(Golden golden) {
         if (golden.type() != Cluster.class) {
             assertThat(Json.decode(
-                            golden.text().replaceFirst("}$", ",\"format\":5}").getBytes(UTF_8), golden.type()))
+                            golden.text().replaceFirst("}$", ",\"format\":6}").getBytes(UTF_8), golden.type()))
                     .isEmpty();
         }
     }

@@ -37,7 +37,7 @@ class LastReleaseIT {
     }
 
     @Test
-    void theFleetCarriesOnWithNoRecoveryAndTakesFormat4() {
+    void theFleetCarriesOnWithNoRecoveryAndTakesTheNewestFormat() {
         try (var cluster = Cluster.storeOnlyAt(STORE, dir)) {
             cluster.store().powerOff();
             Daemon edge = cluster.edge("e", "--data", dir.resolve("e").toString());
@@ -52,7 +52,7 @@ class LastReleaseIT {
             assertWhole(cluster, edge);
 
             cluster.awaitSettled(1);
-            assertThat(cluster.ok("cluster", "upgrade")).contains("format 4");
+            assertThat(cluster.ok("cluster", "upgrade")).contains("format 5");
             assertThat(edge.increment("shop.example").path("count").asInt()).isEqualTo(4);
         }
     }

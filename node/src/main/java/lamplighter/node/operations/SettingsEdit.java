@@ -21,6 +21,7 @@ import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.recovery.RideNotice;
 import lamplighter.operator.volumes.VolumeBucketClaim;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Quantities;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.cluster.Deadlines;
@@ -68,7 +69,7 @@ public final class SettingsEdit {
         } else if (roster.settings().rehearsal()) {
             throw refusal("a rehearsal keeps its volumes in its own bucket");
         }
-        FormatCheck.requireNewest(roster, "volume-bucket");
+        FormatCheck.require(roster, Format.V4, "volume-bucket");
         return Session.once(operator.context(), session -> VolumeBucketClaim.make(session, bucket))
                 .exceptionally(failure -> {
                     throw refusal("%s must exist, at the same endpoint and for the same credentials: %s"

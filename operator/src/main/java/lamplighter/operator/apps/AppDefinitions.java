@@ -17,6 +17,7 @@ import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -191,7 +192,7 @@ public final class AppDefinitions {
     private SortedMap<String, String> sealed(Map<String, String> keys, Roster roster, AppId app) {
         keys.forEach((key, value) -> {
             if (DefinitionKeys.needsFormat4(key, value)) {
-                FormatCheck.requireNewest(roster, key);
+                FormatCheck.require(roster, Format.V4, key);
             }
         });
         var sealed = new TreeMap<>(keys);

@@ -15,6 +15,7 @@ import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -78,7 +79,7 @@ final class AppSuspension {
         AppRegistry registry = changes.registryOf(name);
         Object[] command = {suspends ? "apps suspend" : "apps resume", name};
         return registry.readFor(command).thenCompose(read -> {
-            FormatCheck.requireNewest(read.roster(), suspends ? "suspending an app" : "resuming an app");
+            FormatCheck.require(read.roster(), Format.V4, suspends ? "suspending an app" : "resuming an app");
             return new AppSuspension(
                             context,
                             changes,

@@ -159,9 +159,9 @@ final class DefinitionChange {
         AppRow row = rowIn(read);
         looksUp = !deploys() && asksForLookup(read.roster());
         if (looksUp) {
-            FormatCheck.requireNewest(read.roster(), "setting an image by its tag with no deploy");
+            FormatCheck.require(read.roster(), Format.V4, "setting an image by its tag with no deploy");
         } else if (requestId != null) {
-            FormatCheck.requireNewest(read.roster(), "a request id");
+            FormatCheck.require(read.roster(), Format.V4, "a request id");
         }
         Order order = isForItsBox() && !onlyConfirms
                 ? new Order.Deploy(app, row.offset(), context.uniqueId(), ownerMayMove)
@@ -227,7 +227,7 @@ final class DefinitionChange {
                 || (kind == Kind.SET
                         && !next.constraint().equals(versions.current().constraint()));
         boolean leavesItToOwner =
-                deploys() && read.roster().format() == Format.NEWEST && !isSteered(read, next.constraint());
+                deploys() && read.roster().format() >= Format.V4 && !isSteered(read, next.constraint());
         if (kind == Kind.SET && !looksUp && intent.id() == null && versions.hasAsCurrent(next)) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
@@ -256,7 +256,7 @@ final class DefinitionChange {
                 next,
                 kind == Kind.ROLLBACK && target == null,
                 looksUp,
-                read.roster().format() == Format.NEWEST,
+                read.roster().format() >= Format.V4,
                 kind == Kind.CREATE ? registry.creationId() : intent.id());
         DefinitionEdit edit =
                 isForItsBox() ? new DefinitionEdit.BeginDeploy(app, attempt) : new DefinitionEdit.SetNext(app, attempt);
@@ -276,7 +276,7 @@ final class DefinitionChange {
                 !keys.getOrDefault(VolumeKeys.FOLDERS, VolumeKeys.OFF).equals(VolumeKeys.OFF);
         return (given.lacksDigest() && kind == Kind.SET)
                 || ((given.lacksDigest() || mayGetFolders)
-                        && roster.format() == Format.NEWEST
+                        && roster.format() >= Format.V4
                         && roster.hasBoxFor(given.constraint()));
     }
 
@@ -361,7 +361,7 @@ final class DefinitionChange {
         refusing(() -> DefinitionKeys.checkWhole(next));
         // An image that is named by its digest needs no registry, so no box is asked about it now.
         boolean isUnread = !isForItsBox()
-                && roster.format() == Format.NEWEST
+                && roster.format() >= Format.V4
                 && keys.containsKey("image")
                 && next.digest() != null
                 && !next.digest().equals(versions.current().digest());

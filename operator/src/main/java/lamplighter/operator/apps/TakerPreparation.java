@@ -39,7 +39,7 @@ final class TakerPreparation {
     CompletableFuture<Void> ifServing() {
         return Placed.read(session, app.slot()).thenCompose(placed -> {
             Member owner = placed.owner();
-            if (owner == null || placed.roster().format() < Format.NEWEST) {
+            if (owner == null || placed.roster().format() < Format.V4) {
                 return Futures.done();
             }
             return new Beats(session)

@@ -26,6 +26,7 @@ import lamplighter.operator.volumes.Download;
 import lamplighter.operator.volumes.Replacing;
 import lamplighter.operator.volumes.VolumeCopy;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
@@ -137,7 +138,7 @@ public final class AppRestore {
         return session.catalog(List.of(Range.ofName(saved.name()))).thenAccept(catalog -> {
             Roster roster = session.rosters().roster();
             backup.checkFits(roster);
-            FormatCheck.requireNewest(roster, "restore --app");
+            FormatCheck.require(roster, Format.V4, "restore --app");
             Meanwhile.checkNotRecovered(
                     session.sender(), roster.floor(), session.rosters().storeClock());
             boolean isOurs = requireNonNull(session.rosters().head())

@@ -86,7 +86,7 @@ final class BackupReader {
         if (fleet().choices().settings().rehearsal() && !roster.settings().rehearsal()) {
             throw OperatorException.conflict("nothing was restored: this is a backup of a rehearsal");
         } else if (fleet().format() > roster.format()) {
-            FormatCheck.requireNewest(roster, "this backup");
+            FormatCheck.require(roster, fleet().format(), "this backup");
         }
     }
 

@@ -102,7 +102,7 @@ public final class Restore implements Replacement {
 
     @Override
     public int format() {
-        return isRehearsal() ? Format.NEWEST : backup.fleet().format();
+        return Math.max(backup.fleet().format(), isRehearsal() ? Format.V4 : Format.OLDEST);
     }
 
     @Override
@@ -132,7 +132,7 @@ public final class Restore implements Replacement {
                         .put(id, state));
         rebuild.stayAbove(fleet.highest());
         if (volumes == null) {
-            volumes = fleet.format() < Format.NEWEST
+            volumes = fleet.format() < Format.V4
                     ? completedFuture(new VolumesIn.Result(Map.of(), 0))
                     : new VolumesIn(backup, choices().settings(), rebuild).restore(app -> rows.app(app) != null);
         }

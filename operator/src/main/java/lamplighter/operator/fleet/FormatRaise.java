@@ -68,7 +68,7 @@ public final class FormatRaise {
                 .thenCompose(checked -> checked.format() == Format.NEWEST
                         ? completedFuture(false)
                         : checkReady(checked)
-                                .thenCompose(_ -> raiseClusterObject())
+                                .thenCompose(_ -> raiseClusterObject(checked))
                                 .thenCompose(home -> session.amendRoster(roster -> change(checked, roster, home)))
                                 .thenCompose(_ -> raise())
                                 .thenApply(_ -> true));
@@ -109,7 +109,9 @@ public final class FormatRaise {
                         })))
                 .thenRun(() -> {
                     String waiting = list("Upgrade these boxes, or wait until they are declared dead", boxes)
-                            + list("Restart these boxes, which still have an older guard", guards)
+                            + list(
+                                    "Upgrade these boxes if you have not, and restart them, since they have an older guard",
+                                    guards)
                             + list("Upgrade these edges, and let their earlier processes end", edges);
                     if (!waiting.isEmpty()) {
                         throw OperatorException.conflict(
@@ -135,16 +137,22 @@ public final class FormatRaise {
     }
 
     /** Completes with the object's new stamp, by which nodes tell the bucket from a copy. */
-    private CompletableFuture<StoreTime> raiseClusterObject() {
+    private CompletableFuture<StoreTime> raiseClusterObject(Roster roster) {
         return Futures.object(context, Cluster.KEY).thenCompose(stored -> {
             GetResult.Found found = stored.orElse(null);
             Cluster cluster = Json.decode(found, Cluster.class)
                     .orElseThrow(() -> OperatorException.damage("the object 'cluster' is missing or corrupt"));
             StoreTime stamp = stored.orElseThrow().modified();
+            // After an interrupted raise to an earlier format, the roster still has the stamp from before that raise.
+            StoreTime known = cluster.format() > roster.format() && roster.start() != null
+                    ? roster.start().home()
+                    : stamp;
             return cluster.format() >= Format.NEWEST
                     ? completedFuture(stamp)
-                    : Futures.write(context, Write.over(found, Cluster.KEY, Json.encode(cluster.raised(stamp))))
-                            .thenCompose(_ -> raiseClusterObject());
+                    : Futures.write(
+                                    context,
+                                    Write.over(found, Cluster.KEY, Json.encode(cluster.raised(Format.NEWEST, known))))
+                            .thenCompose(_ -> raiseClusterObject(roster));
         });
     }
 }

@@ -12,6 +12,7 @@ import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.HostRow;
@@ -49,7 +50,7 @@ final class CatalogConditions {
         if (request.isEmpty()) {
             return Optional.empty();
         }
-        FormatCheck.requireNewest(draft.roster(), "a request id");
+        FormatCheck.require(draft.roster(), Format.V4, "a request id");
         for (Row row : draft.rows(RequestRow.nameOf(request.get()))) {
             if (row instanceof RequestRow made
                     && !made.result().startsWith(UNDECIDED)

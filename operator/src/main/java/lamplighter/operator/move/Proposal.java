@@ -137,7 +137,7 @@ final class Proposal {
 
     /** A move carries none, and the old bucket is emptied afterwards. One that is being imported may have no head yet. */
     private CompletableFuture<Optional<String>> objectionToVolumes() {
-        return (fleet.rosters().roster().format() < Format.NEWEST
+        return (fleet.rosters().roster().format() < Format.V4
                         ? completedFuture(List.of())
                         : StoredVolumes.list(source, List.of(), ""))
                 .thenApply(volumes -> Optional.of(

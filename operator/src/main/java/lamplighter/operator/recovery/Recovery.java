@@ -162,7 +162,7 @@ public final class Recovery {
                 return Futures.done();
             }
             Cluster fresh = stored.isPresent()
-                    ? stored.get().raised(found.orElseThrow().modified())
+                    ? stored.get().raised(needed, found.orElseThrow().modified())
                     : new Cluster(needed, halted != null ? halted.cluster() : context.uniqueId())
                             .withRehearsal(
                                     replacement.filter(Replacement::isRehearsal).isPresent());

@@ -75,11 +75,11 @@ class FormatRaiseTest {
         assertThat(raise()).isFalse();
         assertThat(cluster.status().roster().members()).isEqualTo(members);
         assertThat(cluster.serving(SHOP)).isSameAs(run);
-        assertThat(cluster.box("a").roster().format()).isEqualTo(4);
+        assertThat(cluster.box("a").roster().format()).isEqualTo(5);
         assertThat(statedBy(RosterHead.KEY))
                 .as("so an older release stops at its next read")
-                .isEqualTo(4);
-        assertThat(statedBy(Cluster.KEY)).isEqualTo(4);
+                .isEqualTo(5);
+        assertThat(statedBy(Cluster.KEY)).isEqualTo(5);
     }
 
     @Test
@@ -148,13 +148,13 @@ class FormatRaiseTest {
     @Test
     void anOlderEdgeThatTakesNewObjectsForCorruptHaltsNobody() {
         raise();
-        world.runUntil(() -> cluster.box("a").roster().format() == 4
-                && cluster.box("b").roster().format() == 4);
-
-        reportDamage(3);
-        assertThat(cluster.box("a").unfit()).isNull();
+        world.runUntil(() -> cluster.box("a").roster().format() == 5
+                && cluster.box("b").roster().format() == 5);
 
         reportDamage(4);
+        assertThat(cluster.box("a").unfit()).isNull();
+
+        reportDamage(5);
         assertThat(cluster.box("a").unfit()).isEqualTo("corrupt");
     }
 
@@ -164,7 +164,7 @@ class FormatRaiseTest {
 
     @ParameterizedTest
     @MethodSource("replies")
-    void anOlderBoxThatJoinsDuringTheRaiseIsNeverAMemberOfFormat4(int reply) {
+    void anOlderBoxThatJoinsDuringTheRaiseIsNeverAMemberOfTheNewFormat(int reply) {
         var paused = new PausedProcess(world.context("slow"), reply);
         CompletableFuture<Boolean> raise = FormatRaise.run(paused.context());
         world.runUntil(() -> paused.isPaused() || raise.isDone());
@@ -176,7 +176,7 @@ class FormatRaiseTest {
         world.runUntil(raise::isDone);
 
         boolean wasAdmitted = cluster.status().roster().named("late") != null;
-        assertThat(format()).isEqualTo(wasAdmitted ? 3 : 4);
+        assertThat(format()).isEqualTo(wasAdmitted ? 3 : 5);
         assertThat(raise.isCompletedExceptionally()).isEqualTo(wasAdmitted);
     }
 
@@ -192,8 +192,60 @@ class FormatRaiseTest {
         raise();
         cluster.startBoxes("c");
 
-        assertThat(format()).isEqualTo(4);
+        assertThat(format()).isEqualTo(5);
         assertThat(cluster.state(SHOP)).isEqualTo("orders");
+    }
+
+    @Test
+    void aClusterOfFormat4IsRaisedOnceItsGuardsKnowFormat5() {
+        var later = TestCluster.ofFormat(4, 1, 8);
+        later.add(SHOP, null);
+        later.oldGuards.add("a");
+        later.startBoxes("a");
+        var run = later.serving(SHOP);
+        assertThatThrownBy(() -> later.world.await(FormatRaise.run(later.context)))
+                .hasMessageContainingAll("stays 4", "older guard: a.");
+
+        later.oldGuards.clear();
+        later.world.runFor(A_FEW_BEATS);
+
+        assertThat(later.world.await(FormatRaise.run(later.context))).isTrue();
+        assertThat(later.status().roster().format()).isEqualTo(5);
+        assertThat(later.serving(SHOP)).isSameAs(run);
+    }
+
+    @ParameterizedTest
+    @MethodSource("replies")
+    void aRaiseThatAnOlderReleaseLeftHalfDoneMayBeInterruptedAgain(int reply) {
+        cluster.shutDown("a");
+        cluster.shutDown("b");
+        Cluster stored = Json.decode(world.body(Cluster.KEY), Cluster.class).orElseThrow();
+        world.store(
+                Cluster.KEY,
+                Json.encode(stored.raised(4, cluster.status().roster().start().home())));
+        world.runFor(A_FEW_BEATS);
+        var paused = new PausedProcess(world.context("killed"), reply);
+        CompletableFuture<Boolean> raise = FormatRaise.run(paused.context());
+        world.runUntil(() -> paused.isPaused() || raise.isDone());
+
+        raise();
+
+        assertThat(format()).isEqualTo(5);
+    }
+
+    @Test
+    void aWardensSlowReadOfTheClusterObjectDoesNotUndoTheRaise() {
+        world.slowReadsUnder(Cluster.KEY, Duration.ofSeconds(8));
+        world.takeCalls();
+        world.runUntil(
+                () -> world.takeCalls().stream().anyMatch(call -> call.key().equals(Cluster.KEY)));
+        world.runFor(Duration.ofSeconds(5));
+        world.slowReadsUnder(Cluster.KEY, Duration.ZERO);
+
+        raise();
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThat(format()).isEqualTo(5);
     }
 
     @Test
@@ -214,7 +266,7 @@ class FormatRaiseTest {
             world.erase(key);
             world.await(Recovery.run(cluster.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
 
-            assertThat(List.of(format(), statedBy(Cluster.KEY))).containsOnly(4);
+            assertThat(List.of(format(), statedBy(Cluster.KEY))).containsOnly(5);
         }
     }
 
@@ -226,14 +278,14 @@ class FormatRaiseTest {
         ArchiveInMemory newer = backUp();
 
         restore(older);
-        assertThat(format()).isEqualTo(4);
+        assertThat(format()).isEqualTo(5);
 
         cluster.settle();
         cluster.shutDown("a");
         cluster.shutDown("b");
         backToFormat3.run();
         restore(newer);
-        assertThat(List.of(format(), statedBy(Cluster.KEY))).containsOnly(4);
+        assertThat(List.of(format(), statedBy(Cluster.KEY))).containsOnly(5);
     }
 
     @Test
@@ -246,7 +298,7 @@ class FormatRaiseTest {
         backToFormat3.run();
 
         assertThatThrownBy(() -> world.await(LostStateRestore.run(cluster.context, newer, Progress.NONE)))
-                .hasMessageContaining("needs format 4");
+                .hasMessageContaining("needs format 5");
     }
 
     private ArchiveInMemory backUp() {

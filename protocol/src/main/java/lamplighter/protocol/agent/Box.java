@@ -357,8 +357,8 @@ public final class Box {
             }
         } else if (current != null) {
             current.rosterRead();
-        } else if (profile.dialsOut() && roster().format() < Format.NEWEST) {
-            refused.complete(Format.tooOld(roster().format(), "--dial-out"));
+        } else if (profile.dialsOut() && roster().format() < Format.V4) {
+            refused.complete(Format.tooOld(roster().format(), Format.V4, "--dial-out"));
         } else if (claiming == null && !killing && !halted && drained == null && !refused.isDone()) {
             claiming = new Scope(context);
             claimName(claiming.context());

@@ -9,12 +9,15 @@ import java.lang.annotation.RetentionPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bucket formats that this release runs on. Format 4 is format 3 with the fields that are marked {@link Format4}. The roster
- * says which one a cluster has, and those fields are used only once it says 4 (rule 22).
+ * The bucket formats that this release runs on. Format 4 is format 3 with the fields that are marked {@link Format4}, and format 5
+ * adds those marked {@link Format5}. The roster says which format a cluster has, and a field is used only once the roster has the
+ * field's format (rule 22).
  */
 public final class Format {
     public static final int OLDEST = 3;
-    public static final int NEWEST = 4;
+    public static final int V4 = 4;
+    public static final int V5 = 5;
+    public static final int NEWEST = V5;
 
     private Format() {}
 
@@ -39,9 +42,9 @@ public final class Format {
     }
 
     /** Why a cluster of an older format cannot have the feature, which is named as in "a request id". */
-    public static String tooOld(int format, String feature) {
+    public static String tooOld(int format, int needed, String feature) {
         return "%s needs format %d, and the cluster has format %d: upgrade every node, and run 'lamplighter cluster upgrade'"
-                .formatted(feature, NEWEST, format);
+                .formatted(feature, needed, format);
     }
 
     /** What a {@link Stated} field means. An absent field is read as 0. */

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the field {@code format} into a record if any of its {@link Format4} fields has a value. */
+/** Writes the field {@code format} into a record if a {@link Format4} or {@link Format5} field has a value. It states the newest of those. */
 @SuppressWarnings("serial")
 final class FormatStamp extends BeanPropertyWriter {
     static final String FIELD = "format";
@@ -36,7 +36,7 @@ final class FormatStamp extends BeanPropertyWriter {
             public List<BeanPropertyWriter> changeProperties(
                     SerializationConfig config, BeanDescription type, List<BeanPropertyWriter> fields) {
                 List<BeanPropertyWriter> marked = fields.stream()
-                        .filter(field -> field.getAnnotation(Format4.class) != null)
+                        .filter(field -> formatOf(field) > Format.OLDEST)
                         .toList();
                 var written = new ArrayList<>(fields);
                 if (!marked.isEmpty()) {
@@ -54,15 +54,25 @@ final class FormatStamp extends BeanPropertyWriter {
 
     @Override
     public void serializeAsField(Object record, JsonGenerator out, SerializerProvider provider) throws Exception {
-        if (own != null && own.get(record) instanceof Integer stated && stated >= 4) {
+        if (own != null && own.get(record) instanceof Integer stated && stated > Format.OLDEST) {
             return;
         }
+        int needed = Format.OLDEST;
         for (BeanPropertyWriter field : marked) {
             if (isValue(field.get(record))) {
-                out.writeNumberField(FIELD, 4);
-                return;
+                needed = Math.max(needed, formatOf(field));
             }
         }
+        if (needed > Format.OLDEST) {
+            out.writeNumberField(FIELD, needed);
+        }
+    }
+
+    private static int formatOf(BeanPropertyWriter field) {
+        if (field.getAnnotation(Format5.class) != null) {
+            return Format.V5;
+        }
+        return field.getAnnotation(Format4.class) != null ? Format.V4 : Format.OLDEST;
     }
 
     private static boolean isValue(@Nullable Object value) {

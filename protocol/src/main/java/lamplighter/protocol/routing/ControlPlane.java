@@ -292,8 +292,8 @@ public final class ControlPlane {
         router.slotsOpen(roster().slots());
         if (follower.damage() != null && roster().halt() == null) {
             return;
-        } else if (takesBoxes && roster().format() < Format.NEWEST) {
-            refused.complete(Format.tooOld(roster().format(), "--box-listen"));
+        } else if (takesBoxes && roster().format() < Format.V4) {
+            refused.complete(Format.tooOld(roster().format(), Format.V4, "--box-listen"));
             return;
         }
         publisher.formatIs(roster().format());

@@ -35,9 +35,15 @@ final class HomeWatch {
             start();
             return;
         }
+        // A read corrects only what was known before it began: a raise of the format may land while the reply is on its
+        // way.
+        ColdStart known = follower.roster().start();
         RetriedReads.object(context, Cluster.KEY, found -> {
-            ColdStart known = follower.roster().start();
-            if (found != null && known != null && !found.modified().equals(known.home()) && follower.damage() == null) {
+            if (found != null
+                    && known != null
+                    && known.equals(follower.roster().start())
+                    && !found.modified().equals(known.home())
+                    && follower.damage() == null) {
                 follower.propose(Change.NONE.starting(new ColdStart(known.generations(), found.modified())), _ -> {});
             }
             start();

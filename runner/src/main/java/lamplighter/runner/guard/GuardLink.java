@@ -131,7 +131,7 @@ public final class GuardLink implements AppGuard {
                 order -> guard().send(new ToGuard.ForKeeper(order)),
                 scheduler,
                 data);
-        output = new OutputLink(order -> guard().send(order), () -> newestFormat() >= Format.NEWEST, scheduler);
+        output = new OutputLink(order -> guard().send(order), () -> newestFormat() >= Format.V4, scheduler);
         var _ = lost.thenRun(() -> scheduler.after(TO_CLEAN_UP, () -> cleanedUp.complete(false)));
         if (runner != null) {
             Orphans.adopt(scheduler);
@@ -378,7 +378,7 @@ public final class GuardLink implements AppGuard {
     /** A guard of 0.6.1 does not know this, and gives up the images that it has used least lately. */
     public synchronized void keepImages(List<String> digests) {
         kept = new ToGuard.KeepImages(digests);
-        if (newestFormat() >= Format.NEWEST && !lost.isDone()) {
+        if (newestFormat() >= Format.V4 && !lost.isDone()) {
             guard().send(kept);
         }
     }

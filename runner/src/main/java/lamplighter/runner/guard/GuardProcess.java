@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import lamplighter.node.MessagePipe;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.cgroups.BoxCgroup;
@@ -27,7 +28,7 @@ final class GuardProcess {
     private static final Duration DEATH_POLL = Duration.ofMillis(2);
 
     /** The newest format of the bucket whose apps a guard of this release can run. */
-    private static final int FORMAT = 4;
+    private static final int FORMAT = Format.NEWEST;
 
     /** Of a guard that was saved with none: one of 0.6.1 or before, whose containers share an uplink. */
     private static final int UNSTATED_FORMAT = 3;

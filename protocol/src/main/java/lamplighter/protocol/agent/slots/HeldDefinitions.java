@@ -173,10 +173,10 @@ final class HeldDefinitions {
         List<String> folders = attempt.definition().folders();
         if (!mayGoOn(order)) {
             return;
-        } else if (!folders.isEmpty() && ownership.roster().format() != Format.NEWEST) {
+        } else if (!folders.isEmpty() && ownership.roster().format() < Format.V4) {
             ownership.afterRosterRead(
                     () -> { // The format may only just have been raised.
-                        if (ownership.roster().format() == Format.NEWEST) {
+                        if (ownership.roster().format() >= Format.V4) {
                             carryOut(order, attempt, done);
                         } else {
                             fail(order, VolumeKeys.needsFormat4(folders), done);
@@ -251,14 +251,14 @@ final class HeldDefinitions {
 
     /** Before format 4 that cannot be stored, so each start tries the version again before its fallback. */
     void failed(AppRef app, Definition run, String cause) {
-        if (ownership.roster().format() == Format.NEWEST) {
+        if (ownership.roster().format() >= Format.V4) {
             note(new DefinitionEdit.Failed(app, run, cause));
         }
     }
 
     /** Before format 4 that cannot be stored. */
     void showed(AppRef app, long version, Symptoms.Kind kind) {
-        if (ownership.roster().format() == Format.NEWEST) {
+        if (ownership.roster().format() >= Format.V4) {
             note(new DefinitionEdit.Showed(
                     app, version, kind, ownership.follower().storeClock()));
         }
@@ -290,7 +290,7 @@ final class HeldDefinitions {
     /** As {@link AppTenure#pin}. An earlier start's digest may be on its way to the bucket, and the first to arrive stands. */
     void pin(HeldApp app, Definition fetched, Consumer<Definition> stored) {
         // Before format 4 the app runs as it always has, and gets its folders at its next deploy.
-        Definition found = ownership.roster().format() == Format.NEWEST
+        Definition found = ownership.roster().format() >= Format.V4
                 ? fetched
                 : new Definition(fetched.version(), fetched.keys(), fetched.digest());
         if (!isHeld(app)) {

@@ -619,7 +619,7 @@ public final class Holding implements Tenure {
         StoreTime now = ownership.follower().storeNow();
         var failed =
                 startFailures.onLeaving(leaving, binding, ownership.self().box(), now, unaskedWakes::lastTimeToStore);
-        if (ownership.roster().format() == Format.NEWEST) {
+        if (ownership.roster().format() >= Format.V4) {
             faults.addTo(failed, leaving, now);
         }
         return definitions

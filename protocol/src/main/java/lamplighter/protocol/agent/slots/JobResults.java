@@ -53,6 +53,6 @@ final class JobResults {
     }
 
     private boolean mayBeStored() {
-        return ownership.roster().format() == Format.NEWEST;
+        return ownership.roster().format() >= Format.V4;
     }
 }

@@ -31,7 +31,7 @@ final class MembersUpkeep {
     /** @param newest the latest version of the catalog that the box has heard of */
     void review(Collection<Holding> held, long newest) {
         if (reading
-                || ownership.roster().format() >= Format.NEWEST
+                || ownership.roster().format() >= Format.V4
                 || !ownership.roster().settings().rideOut()
                 || !context.elapsed(readAt, ownership.roster().timings().rosterPoll())) {
             return;

@@ -151,9 +151,7 @@ final class UnaskedWakes {
     StoreTime lastTimeToStore(AppId app) {
         Sleeper sleeper = sleepers.get(app);
         StoreTime last = sleeper == null ? null : sleeper.lastTime;
-        return ownership.roster().format() == Format.NEWEST
-                ? Objects.requireNonNullElse(last, FailedStarts.NO_TIME)
-                : null;
+        return ownership.roster().format() >= Format.V4 ? Objects.requireNonNullElse(last, FailedStarts.NO_TIME) : null;
     }
 
     /** Call it whenever the binding or the holding's phase may have changed. */

@@ -20,7 +20,7 @@ public record Orphan(int slot, Owner owner, Roster roster) {
     public static Optional<Orphan> of(Binding binding, Roster roster) {
         return Optional.ofNullable(binding.owner())
                 .filter(owner ->
-                        roster.format() >= Format.NEWEST && owner.admitted() > roster.floor() && roster.hasLeft(owner))
+                        roster.format() >= Format.V4 && owner.admitted() > roster.floor() && roster.hasLeft(owner))
                 .map(owner -> new Orphan(binding.slot(), owner, roster));
     }
 

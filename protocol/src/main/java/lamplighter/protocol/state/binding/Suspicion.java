@@ -110,7 +110,7 @@ public record Suspicion(
 
         /** All its retrials together keep one box down at most, and the first takes no fleet's last box for good. */
         boolean mayBeRetried(Roster roster, StoreTime now) {
-            if (roster.format() < Format.NEWEST || now.since(since()).abs().compareTo(pause()) < 0) {
+            if (roster.format() < Format.V4 || now.since(since()).abs().compareTo(pause()) < 0) {
                 return false;
             }
             Departure last = roster.departure(lastDeath().incarnation());

@@ -66,9 +66,9 @@ public record Cluster(
         this(format, id, upgrading, root, arriving, arrival, null, false);
     }
 
-    /** @param stamp the one that this object has in the bucket */
-    public Cluster raised(StoreTime stamp) {
-        return new Cluster(Format.NEWEST, id, upgrading, root, arriving, arrival, stamp, rehearsal);
+    /** @param stamp the one by which the roster knows this object */
+    public Cluster raised(int newer, StoreTime stamp) {
+        return new Cluster(newer, id, upgrading, root, arriving, arrival, stamp, rehearsal);
     }
 
     public Cluster withRehearsal(boolean value) {

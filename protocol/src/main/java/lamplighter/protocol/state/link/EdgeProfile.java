@@ -34,7 +34,7 @@ public record EdgeProfile(
 
     /** As a bucket of that format may list it. */
     public EdgeProfile inFormat(int ofBucket) {
-        return ofBucket >= Format.NEWEST ? this : new EdgeProfile(name, pool, key, format, keepsData, boxAddress, null);
+        return ofBucket >= Format.V4 ? this : new EdgeProfile(name, pool, key, format, keepsData, boxAddress, null);
     }
 
     public EdgeProfile {

@@ -119,7 +119,7 @@ public record Roster(
 
     /** For preconditions on drains and settings. Format 3 does not count their changes, and has none. */
     public @Nullable String choicesTag() {
-        return format < Format.NEWEST
+        return format < Format.V4
                 ? null
                 : Conditions.tag(Long.toHexString(floor), choices == null ? 0 : choices.epoch());
     }

@@ -90,7 +90,7 @@ final class RosterEdit {
         epoch++;
         format = Math.max(format, change.format());
         boolean chooses = change.drained() != null || change.settings() != null || change.request() != null;
-        if (chooses && change.floor() == null && format >= Format.NEWEST) {
+        if (chooses && change.floor() == null && format >= Format.V4) {
             choices = Objects.requireNonNullElse(choices, ChoiceLog.NONE).with(epoch, change.request());
         }
         coldStart = change.start() == null ? coldStart : change.start();
@@ -221,7 +221,7 @@ final class RosterEdit {
             if (former != 0) {
                 noLongerBlank(pairs[i]);
             }
-            if (former != 0 && former != pairs[i + 1] && format >= Format.NEWEST) {
+            if (former != 0 && former != pairs[i + 1] && format >= Format.V4) {
                 formerHeirs.set(pairs[i], former);
             }
             if (isDraining(former)) {
