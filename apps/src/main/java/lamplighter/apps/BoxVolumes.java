@@ -27,10 +27,13 @@ import org.jspecify.annotations.Nullable;
  * expected app's volume is loaded on the {@link Notice}, and opened as soon as the claim has landed (rule 26).
  */
 final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
-    /** Each has a thread in the keeper. Beyond either bound, those that have slept longest are closed. */
+    /** Each has a thread in the keeper. Beyond either bound, or the keeper's memory for them, those that have slept longest are closed. */
     static final int MOST_RESTING = 128;
 
     static final long MOST_RESTING_BYTES = 64L << 20;
+
+    /** What the keeper counts for each volume beside its tree. */
+    static final long BUFFER_BYTES = 512 << 10;
 
     /** After the claim, an app that is wanted asks for its volume once it has read its state. */
     private static final Duration KEPT_AFTER_CLAIM = LoadedVolume.LONGEST_WAIT;
@@ -134,7 +137,9 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         long bytes = volume.memoryBytes()
                 + resting.stream().mapToLong(HeldVolume::memoryBytes).sum();
         for (HeldVolume oldest : List.copyOf(resting)) {
-            if (resting.size() < MOST_RESTING && bytes <= MOST_RESTING_BYTES) {
+            if (resting.size() < MOST_RESTING
+                    && bytes <= MOST_RESTING_BYTES
+                    && bytes + (resting.size() + 1) * BUFFER_BYTES <= keeper().restingBytes()) {
                 break;
             } else if (oldest.isIdle()) {
                 bytes -= oldest.memoryBytes();

@@ -263,6 +263,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void setFormat(int format) {
+        Optional.ofNullable(box.host.starter().keeper()).ifPresent(keeper -> keeper.setFormat(format));
+    }
+
+    @Override
     public void runOn(Profile profile) {
         box.profile = profile;
         traffic.execute(() -> {

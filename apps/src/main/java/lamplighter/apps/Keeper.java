@@ -14,6 +14,14 @@ public interface Keeper {
     /** A volume will probably be loaded soon. */
     default void expect() {}
 
+    /** The cluster's format, which decides what volumes may store. Any thread may call. */
+    default void setFormat(int format) {}
+
+    /** Its memory for all the volumes that no run uses. Beyond that they take from those of apps that are awake. */
+    default long restingBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** One loading of a volume. Once it has ended, orders do nothing. */
     interface Volume {
         int handle();

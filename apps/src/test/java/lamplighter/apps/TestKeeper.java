@@ -22,6 +22,7 @@ final class TestKeeper implements Keeper {
     boolean isExpected;
     long bytes;
     long memoryBytes;
+    long restingBytes = Long.MAX_VALUE;
 
     private final Scheduler clock;
 
@@ -35,6 +36,11 @@ final class TestKeeper implements Keeper {
         loaded.add(kept);
         kept.request("read", listener::loaded);
         return kept;
+    }
+
+    @Override
+    public long restingBytes() {
+        return restingBytes;
     }
 
     @Override

@@ -330,6 +330,17 @@ class VolumeTest {
     }
 
     @Test
+    void andFewerIfTheKeeperHasLittleMemory() {
+        keeper.restingBytes = 4 * BoxVolumes.BUFFER_BYTES;
+        for (int i = 0; i < 10; i++) {
+            withVolume("app-" + i).visit();
+        }
+        box.pass(UNTIL_ASLEEP);
+
+        assertThat(keeper.stillOpen()).isEqualTo(4);
+    }
+
+    @Test
     void anHeirLoadsOnTheNoticeAndOpensAsItsClaimLands() {
         Notice notice = expectShop();
         assertThat(keeper.requests).containsExactly("read");

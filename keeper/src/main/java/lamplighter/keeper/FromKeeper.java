@@ -1,6 +1,7 @@
 package lamplighter.keeper;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
 
 /** What the keeper says of a volume. A mark is {@link lamplighter.volume.Mark#sequence}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
@@ -47,8 +48,15 @@ public sealed interface FromKeeper {
      * @param bytes what counts against the quota
      * @param storedBytes the objects that it has in the bucket, without snapshots
      * @param memoryBytes an estimate for its tree
+     * @param restingBytes the keeper's memory for all sleeping volumes together. A keeper of 0.7.0 does not say.
      */
-    record Status(int handle, long bytes, int files, long storedBytes, long memoryBytes) implements FromKeeper {}
+    record Status(
+            int handle,
+            long bytes,
+            int files,
+            long storedBytes,
+            long memoryBytes,
+            @Nullable Long restingBytes) implements FromKeeper {}
 
     /** @param mark of its last save or its opening, or 0 if it was never opened */
     record Ended(int handle, Cause cause, String reason, long mark) implements FromKeeper {}

@@ -15,6 +15,7 @@ import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.packets.PacketGate;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
@@ -141,6 +142,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         loaded = now;
         if (now != null) {
             now.index().tree().shareMemory(allowance::mostForTree);
+            if (load.format() != null && load.format() >= Format.V5) {
+                now.index().tree().storeBirths();
+            }
             account(now.index().tree());
             tell(new FromKeeper.Loaded(handle));
             mountNext();
@@ -213,6 +217,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             wasMounted = true;
             mounting = new Mounting(nextMount, loaded, loop, this);
             nextMount = null;
+            account(loaded.index().tree());
             mounting.start();
         }
     }
@@ -354,7 +359,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             return;
         }
         long uploading = saver == null ? 0 : saver.volume().unsentBytes();
-        allowance.tree().set(Allowance.LEAST_BYTES + tree.usage().memory());
+        allowance.holdTree(tree.usage().memory(), wasMounted && mounting == null);
         allowance.transit().set(tree.unsentBytes() + uploading + (mounting == null ? 0 : mounting.awaitedBytes()));
     }
 
@@ -364,12 +369,18 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     private FromKeeper.Status status() {
         if (loaded == null) {
-            return new FromKeeper.Status(handle, 0, 0, 0, 0);
+            return new FromKeeper.Status(handle, 0, 0, 0, 0, null);
         }
         Tree tree = loaded.index().tree();
         Usage usage = tree.usage();
         long stored = tree.storedBytes() + loaded.index().storedBytes();
-        return new FromKeeper.Status(handle, usage.bytes(), usage.files(), stored, usage.memory());
+        return new FromKeeper.Status(
+                handle,
+                usage.bytes(),
+                usage.files(),
+                stored,
+                usage.memory(),
+                allowance.resting().poolBytes());
     }
 
     @Override

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * opening found. Otherwise it is read again, unless an app has seen it.
  */
 final class Loader {
-    /** An extent takes twice its stored size, and a file with a short name about five times. */
-    private static final long MEMORY_PER_INDEX_BYTE = 5;
-
     /** A tree, and the means to read its files. */
     record Loaded(Index index, VolumeObjects objects, HotObjects hot) {}
 
@@ -154,7 +151,7 @@ final class Loader {
         objects = reader;
         try {
             List<Piece> pieces = Index.layersOf(wanted);
-            if (!listener.reserve(MEMORY_PER_INDEX_BYTE * Piece.extentOf(pieces))) {
+            if (!listener.reserve(Index.memoryOf(wanted))) {
                 listener.end(Cause.FAILED, "the box's other volumes leave no memory for its index");
                 return;
             }

@@ -7,9 +7,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * take all that they can, some is left for the small.
  */
 final class Pool {
+    private final long bytes;
     private final AtomicLong free;
 
     Pool(long bytes) {
+        this.bytes = bytes;
         free = new AtomicLong(bytes);
     }
 
@@ -23,11 +25,16 @@ final class Pool {
 
         private Part() {}
 
-        void set(long bytes) {
-            if (bytes != held) {
-                free.addAndGet(held - bytes);
-                held = bytes;
+        void set(long now) {
+            if (now != held) {
+                free.addAndGet(held - now);
+                held = now;
             }
+        }
+
+        /** The size of the whole pool. */
+        long poolBytes() {
+            return bytes;
         }
 
         /** The most that it may hold, while the others hold what they do. */

@@ -44,7 +44,7 @@ public final class Rehearsal {
     }
 
     private void perform(Path counters) throws IOException, InterruptedException {
-        order(new ToKeeper.Load(0, "rehearsal", null, 0, counters.toString()));
+        order(new ToKeeper.Load(0, "rehearsal", null, 0, counters.toString(), null));
         try {
             if (hears(FromKeeper.Loaded.class)) {
                 mount();

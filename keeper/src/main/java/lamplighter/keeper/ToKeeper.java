@@ -23,8 +23,15 @@ public sealed interface ToKeeper {
      * @param bucket its URL, or null for the cluster's own. Either way it is at the cluster's endpoint.
      * @param floor the latest mark recorded, or 0 if the volume may not exist yet
      * @param counters a file to make for its {@link Counters}, best on a tmpfs. It is there by the first answer, and is deleted at the end.
+     * @param format the cluster's, if the agent says. It decides what the index may store.
      */
-    record Load(int handle, String volume, @Nullable String bucket, long floor, String counters) implements ToKeeper {}
+    record Load(
+            int handle,
+            String volume,
+            @Nullable String bucket,
+            long floor,
+            String counters,
+            @Nullable Integer format) implements ToKeeper {}
 
     /** @param floor as in {@link Load}, but read after the claim */
     record Open(int handle, long generation, long floor) implements ForVolume {}

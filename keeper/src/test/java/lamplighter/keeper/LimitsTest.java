@@ -56,12 +56,44 @@ class LimitsTest extends WithMachine {
     }
 
     @Test
+    void aVolumeThatGrewUntilItWasRefusedCanBeOpenedAgainAndLeavesRoomForSmallOnes() throws IOException {
+        for (String name : new String[] {"first", "second"}) {
+            TestVolume large = newMachine(bucket, 24 << 20).open(name).mount();
+            large.run("! seq -f %0200g 10000 | xargs touch 2>/dev/null");
+            large.close();
+        }
+        Machine heir = newMachine(bucket, 24 << 20);
+        TestVolume small = heir.open("small").mount();
+
+        for (String name : new String[] {"first", "second"}) {
+            assertThat(Integer.parseInt(heir.open(name).mount().run("ls | wc -l")))
+                    .isGreaterThan(5000);
+        }
+
+        small.run("echo x >file && seq 100 | xargs touch");
+    }
+
+    @Test
+    void sleepingVolumesTakeNothingFromThoseThatAreAwake() throws IOException {
+        Machine small = newMachine(bucket, 24 << 20);
+        String fill = "! seq -f %0200g 10000 | xargs touch 2>/dev/null; ls | wc -l";
+        TestVolume alone = small.open("alone").mount();
+        String most = alone.run(fill);
+        alone.close();
+        for (int i = 0; i < 3; i++) {
+            small.open("asleep-" + i).mount().unmount();
+        }
+
+        assertThat(small.open("awake").mount().run(fill)).isEqualTo(most);
+    }
+
+    @Test
     void anIndexForWhichThereIsNoMemoryIsRefusedAndUnharmed() throws IOException {
         TestVolume volume = machine.open("shop").mount();
         volume.run("seq -f %0200g 3000 | xargs touch");
         volume.close();
 
-        assertThat(newMachine(bucket, 6 << 20).load("shop", 1).end().reason()).contains("no memory for its index");
+        assertThat(newMachine(bucket, 4 << 20).load("shop", 1).end().reason()).contains("no memory for its index");
 
         assertThat(machine.open("shop").mount().run("ls | wc -l")).isEqualTo("3000");
     }

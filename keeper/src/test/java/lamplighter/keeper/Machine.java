@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.keeper.cache.DiskCache;
+import lamplighter.protocol.kernel.Format;
 
 /** A box for tests: a keeper with its cache, and a sandbox to mount in. */
 final class Machine implements AutoCloseable {
@@ -29,6 +30,7 @@ final class Machine implements AutoCloseable {
     final Path cache;
     final Link keeper;
     final Sandbox sandbox;
+    int format = Format.NEWEST;
     private final Map<Integer, TestVolume> volumes = new ConcurrentHashMap<>();
     private final List<Sandbox> sandboxes = new ArrayList<>();
 
@@ -83,7 +85,7 @@ final class Machine implements AutoCloseable {
     TestVolume load(String name, long floor) {
         var volume = new TestVolume(this, volumes.size());
         volumes.put(volume.handle, volume);
-        keeper.obey(new ToKeeper.Load(volume.handle, name, null, floor, volume.countersFile.toString()));
+        keeper.obey(new ToKeeper.Load(volume.handle, name, null, floor, volume.countersFile.toString(), format));
         return volume;
     }
 

@@ -60,6 +60,8 @@ public final class TestWorld {
     private Duration clockStep = Duration.ZERO;
     private String slowPrefix = "";
     private Duration slowBy = Duration.ZERO;
+    private String lateKey = "";
+    private Duration lateBy = Duration.ZERO;
     private double lostReplies;
     private @Nullable Failure outage;
     private @Nullable String failingPrefix;
@@ -217,7 +219,7 @@ public final class TestWorld {
                 } else if (random.nextDouble() < lostReplies) {
                     after(latency(), () -> fail.accept(new Failure(Failure.Kind.UNAVAILABLE, "the reply was lost")));
                 } else {
-                    after(latency(), () -> reply.accept(result));
+                    after(latency().plus(key.equals(lateKey) ? lateBy : Duration.ZERO), () -> reply.accept(result));
                 }
             });
         }
@@ -333,6 +335,12 @@ public final class TestWorld {
     public void slowReadsUnder(String prefix, Duration by) {
         slowPrefix = prefix;
         slowBy = by;
+    }
+
+    /** Calls on that key take effect as usual, and their replies come late. */
+    public void delayRepliesOn(String key, Duration by) {
+        lateKey = key;
+        lateBy = by;
     }
 
     /** Running the result puts the bucket back as it is now. */

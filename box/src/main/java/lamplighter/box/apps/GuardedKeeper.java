@@ -32,6 +32,16 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         link.expect();
     }
 
+    @Override
+    public void setFormat(int format) {
+        link.setFormat(format);
+    }
+
+    @Override
+    public long restingBytes() {
+        return link.restingBytes();
+    }
+
     private static final class Linked implements Volume, Consumer<FromKeeper> {
         private final KeeperLink link;
         private final Listener listener;

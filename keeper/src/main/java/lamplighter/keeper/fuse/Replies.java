@@ -31,6 +31,7 @@ final class Replies {
     private static final short MOST_IN_BACKGROUND = 32;
 
     private static final long FOR_EVER_SECONDS = 1L << 30;
+    private static final int STATX_BASIC_AND_BIRTH = 0xfff;
     private static final int BLOCK = 4096;
     private static final int ENTRY_BYTES = 128;
     private static final int DIRENT_BYTES = 24;
@@ -77,10 +78,7 @@ final class Replies {
     }
 
     private void attr(ByteBuffer out, Inode inode) {
-        // Given no blocks, tar takes a file for one hole without reading it, and misses what a mapping has stored
-        // there.
-        long blocks = Math.max(Math.ceilDiv(inode.allocated(), 512), Math.min(inode.size(), 1));
-        out.putLong(inode.number()).putLong(inode.size()).putLong(blocks);
+        out.putLong(inode.number()).putLong(inode.size()).putLong(blocks(inode));
         long[] times = {inode.accessed(), inode.modified(), inode.changed()};
         for (long time : times) {
             out.putLong(Math.floorDiv(time, NANOS));
@@ -91,6 +89,26 @@ final class Replies {
         out.putInt(inode.mode()).putInt(inode.links());
         out.putInt(ids.outside(inode.uid())).putInt(ids.outside(inode.gid()));
         out.putInt(0).putInt(BLOCK).putInt(0);
+    }
+
+    /** {@code fuse_statx_out}, which alone has the time of birth. */
+    void statx(ByteBuffer out, Inode inode) {
+        out.putLong(FOR_EVER_SECONDS).put(ZEROS, 0, 24);
+        out.putInt(STATX_BASIC_AND_BIRTH).putInt(BLOCK).putLong(0);
+        out.putInt(inode.links()).putInt(ids.outside(inode.uid())).putInt(ids.outside(inode.gid()));
+        out.putShort((short) inode.mode()).putShort((short) 0);
+        out.putLong(inode.number()).putLong(inode.size()).putLong(blocks(inode)).putLong(0);
+        for (long time : new long[] {inode.accessed(), inode.born(), inode.changed(), inode.modified()}) {
+            out.putLong(Math.floorDiv(time, NANOS))
+                    .putInt((int) Math.floorMod(time, NANOS))
+                    .putInt(0);
+        }
+        out.put(ZEROS, 0, 128);
+    }
+
+    /** Given no blocks, tar takes a file for one hole without reading it, and misses what a mapping has stored there. */
+    private static long blocks(Inode inode) {
+        return Math.max(Math.ceilDiv(inode.allocated(), 512), Math.min(inode.size(), 1));
     }
 
     /** {@code fuse_kstatfs} */

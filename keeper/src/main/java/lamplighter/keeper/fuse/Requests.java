@@ -50,6 +50,7 @@ final class Requests {
     private static final int READDIRPLUS = 44;
     private static final int RENAME2 = 45;
     private static final int TMPFILE = 51;
+    private static final int STATX = 52;
 
     private static final int SET_MODE = 1;
     private static final int SET_UID = 1 << 1;
@@ -109,6 +110,7 @@ final class Requests {
                 replies.entry(out, folder(in).child(name));
             }
             case GETATTR -> replies.attributes(out, inode(in));
+            case STATX -> replies.statx(out, inode(in));
             case SETATTR -> {
                 tree.set(inode(in), attributes(in));
                 replies.attributes(out, inode(in));

@@ -63,7 +63,7 @@ public final class Packing {
                     begin(path, Member.Kind.FOLDER, "", folder);
                 }
                 var entries = new ArrayList<Entry>();
-                folder.list(0, entries::add);
+                entries.addAll(folder.oldestFirst());
                 entries.sort(Comparator.comparing(Entry::name).reversed());
                 entries.forEach(entry -> waiting.push(new Named(path + entry.name(), entry.inode())));
             } else if ((next.inode().mode() & Inode.TYPE) != Inode.SOCKET) {

@@ -235,12 +235,12 @@ class FormatRaiseTest {
 
     @Test
     void aWardensSlowReadOfTheClusterObjectDoesNotUndoTheRaise() {
-        world.slowReadsUnder(Cluster.KEY, Duration.ofSeconds(8));
+        world.delayRepliesOn(Cluster.KEY, Duration.ofSeconds(8));
         world.takeCalls();
         world.runUntil(
                 () -> world.takeCalls().stream().anyMatch(call -> call.key().equals(Cluster.KEY)));
         world.runFor(Duration.ofSeconds(5));
-        world.slowReadsUnder(Cluster.KEY, Duration.ZERO);
+        world.delayRepliesOn(Cluster.KEY, Duration.ZERO);
 
         raise();
         world.runFor(Duration.ofSeconds(15));

@@ -347,6 +347,7 @@ public final class Box {
         String damage = follower.damage();
         memory.rosterRead();
         choices.rosterRead();
+        apps.setFormat(roster().format());
         if (damage != null) {
             stopClaiming();
             memory.keep();

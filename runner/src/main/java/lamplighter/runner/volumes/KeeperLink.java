@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import lamplighter.keeper.Counters;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.keeper.ToKeeper;
+import lamplighter.protocol.kernel.Format;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ public final class KeeperLink {
     private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
     private Consumer<FromKeeper> onProgress = _ -> {};
     private @Nullable Consumer<ToKeeper> successor;
+    private volatile int format = Format.OLDEST;
+    private long restingBytes = Long.MAX_VALUE;
     private int lastHandle;
     private boolean isExpected;
     private boolean isLost;
@@ -97,6 +100,16 @@ public final class KeeperLink {
         }
     }
 
+    /** The cluster's format, for later loads. Any thread may call. */
+    public void setFormat(int ofCluster) {
+        format = ofCluster;
+    }
+
+    /** The keeper's memory for the volumes of sleeping apps. It has no bound until the keeper has stated one. */
+    public long restingBytes() {
+        return restingBytes;
+    }
+
     /** Has the keeper started, so that no failover waits for that. It then runs for as long as the box does. */
     public void expect() {
         if (!isExpected) {
@@ -118,7 +131,7 @@ public final class KeeperLink {
         if (isLost) {
             thread.execute(() -> fail(handle, "the box has lost its guard"));
         } else {
-            send(new ToKeeper.Load(handle, volume, bucket, floor, entry.file));
+            send(new ToKeeper.Load(handle, volume, bucket, floor, entry.file, format));
         }
         return handle;
     }
@@ -144,6 +157,9 @@ public final class KeeperLink {
     }
 
     public void received(FromKeeper news) {
+        if (news instanceof FromKeeper.Status status && status.restingBytes() != null) {
+            restingBytes = status.restingBytes();
+        }
         Entry entry = entries.get(news.handle());
         if (entry == null) {
             return;

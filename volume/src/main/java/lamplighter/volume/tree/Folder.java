@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A directory. A listing that is resumed shows each entry that was there throughout exactly once, and needs no open handle. */
+/**
+ * A directory. A listing that is resumed shows each entry that was there throughout exactly once, and needs no open handle. It goes
+ * from the newest entry to the oldest, so it never meets a name that was made after it began, and always ends.
+ */
 public final class Folder extends Inode {
     /** Positions up to this are left for "." and "..". */
     public static final long DOTS = 2;
@@ -42,18 +45,22 @@ public final class Folder extends Inode {
         return isPlaceholder;
     }
 
-    /** Offers the entries after that position, in order, for as long as the reader returns true. */
+    public List<Entry> oldestFirst() {
+        return listing.stream().filter(entry -> !entry.isRemoved).toList();
+    }
+
+    /** Offers the entries that follow the one at that position, or all after the dots, for as long as the reader returns true. */
     public void list(long after, Predicate<Entry> reader) {
         int low = 0;
         for (int high = listing.size(); low < high; ) {
             int middle = (low + high) >>> 1;
-            if (listing.get(middle).position <= after) {
+            if (after <= DOTS || listing.get(middle).position < after) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        for (Entry next : listing.subList(low, listing.size())) {
+        for (Entry next : listing.subList(0, low).reversed()) {
             if (!next.isRemoved && !reader.test(next)) {
                 return;
             }

@@ -26,6 +26,11 @@ public final class Index {
     /** Every save repeats these, and sealing them costs a put and later a delete (journal/volume-file-system.md). */
     static final int MOST_INLINE_BYTES = 192 << 10;
 
+    /** What a layer takes for each, at most, beside its text. */
+    static final int MOST_BYTES_PER_INODE = 74;
+
+    static final int MOST_BYTES_PER_NAME = 6;
+
     private static final int FORMAT = 1;
     private static final int MOST_ROOT_CHANGES = 16 << 10;
 
@@ -65,6 +70,11 @@ public final class Index {
         } catch (IndexOutOfBoundsException | ArithmeticException e) {
             throw new Damage(e);
         }
+    }
+
+    /** About what the root's tree will take of the heap, by the measure of {@link Usage#memory}. It needs none of the layers. */
+    public static long memoryOf(byte[] root) throws Damage {
+        return Usage.memoryOf(sizeOf(root).files(), Piece.extentOf(layersOf(root)));
     }
 
     private static Size sizeOf(Unpacker root) throws Damage {
@@ -186,7 +196,10 @@ public final class Index {
     /** The estimate is more than a whole layer can take, so that one which was just written is never outdated. */
     private boolean isOutdated(int moreBytes) {
         Usage usage = tree.usage;
-        long whole = 64L * usage.inodes + 6L * usage.names + usage.text + 16 * usage.extents;
+        long whole = (long) MOST_BYTES_PER_INODE * usage.inodes
+                + (long) MOST_BYTES_PER_NAME * usage.names
+                + usage.text
+                + 16 * usage.extents;
         return storedBytes() + moreBytes > MOST_ROOT_CHANGES + whole + 24L * tree.contents.packs.table.size();
     }
 

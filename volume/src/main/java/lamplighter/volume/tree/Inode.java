@@ -22,6 +22,7 @@ public sealed class Inode permits Folder, RegularFile, Symlink {
     long accessed;
     long modified;
     long changed;
+    long born;
 
     /** How many entries name it. */
     int names;
@@ -68,6 +69,10 @@ public sealed class Inode permits Folder, RegularFile, Symlink {
 
     public final long changed() {
         return changed;
+    }
+
+    public final long born() {
+        return born;
     }
 
     /** As {@code stat} counts them. */

@@ -72,12 +72,15 @@ final class LayerReader {
     private void inode() throws Damage {
         int number = (int) number(Tree.ROOT, HIGHEST_NUMBER);
         int mode = (int) number(0, Inode.TYPE | Inode.PERMISSIONS);
-        long flags = number(0, LayerWriter.IS_DATABASE | LayerWriter.IS_PLACEHOLDER);
+        long flags = number(0, LayerWriter.ALL_FLAGS);
         int uid = in.smallNumber();
         int gid = in.smallNumber();
         long modified = signed();
         long changed = modified + signed();
         long accessed = modified + signed();
+        boolean hasBirth = (flags & LayerWriter.HAS_BIRTH) != 0;
+        long born = hasBirth ? modified + signed() : changed;
+        tree.storesBirths |= hasBirth;
         String target = (mode & Inode.TYPE) == Inode.SYMLINK ? text() : "";
         Inode inode = tree.inodes.find(number);
         if (inode == null) {
@@ -93,6 +96,7 @@ final class LayerReader {
         inode.modified = modified;
         inode.changed = changed;
         inode.accessed = accessed;
+        inode.born = born;
         if (isLast) {
             tree.changes.inodes.add(inode);
         }
@@ -194,7 +198,7 @@ final class LayerReader {
                     Pack pack = packs.table.find(Span.handle(span));
                     int end = Span.offset(span) + Span.length(span);
                     if ((Span.handle(span) >= Packs.FIRST && (pack == null || end > pack.size))
-                            || (Span.handle(span) != Packs.ZEROS && start + Span.length(span) > file.size)) {
+                            || (Span.handle(span) == Packs.FRESH && start + Span.length(span) > file.size)) {
                         lacksBytes[0] = true;
                     } else {
                         tree.contents.count(file, span, 1);
@@ -214,6 +218,25 @@ final class LayerReader {
                 packs.storedBytes += pack.size;
             }
         }
+        for (Inode inode : tree.inodes.all()) {
+            if (inode instanceof RegularFile file) {
+                unpackPastEnd(tree, file);
+            }
+        }
+    }
+
+    /** The cleaner of 0.7.0 could move zeros that were set aside past a file's end into a pack. They are set aside again. */
+    private static void unpackPastEnd(Tree tree, RegularFile file) {
+        var packed = new ExtentList();
+        file.extents.visit(file.size, Long.MAX_VALUE, (start, span) -> {
+            if (Span.handle(span) != Packs.ZEROS) {
+                packed.add(start, span);
+            }
+        });
+        packed.forEach((start, span) -> {
+            tree.contents.punch(file, start, start + Span.length(span));
+            tree.contents.reserve(file, start, start + Span.length(span));
+        });
     }
 
     private long number(long lowest, long highest) throws Damage {

@@ -19,17 +19,22 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * layer   list of deleted inodes' numbers, list of packs, list of inodes, list of folders
  * pack    handle, the 20 bytes of its {@link ObjectId}
- * inode   number, mode, flags, uid, gid, modified, changed - modified, accessed - modified (all three zigzag), and then
- *         for a symbolic link its target, or for a regular file its size and a list of ranges, in order
+ * inode   number, mode, flags, uid, gid, modified, changed - modified, accessed - modified (all three zigzag),
+ *         born - modified (zigzag) if flag 4 says so, and then for a symbolic link its target, or for a regular file its size
+ *         and a list of ranges, in order
  * range   start, length or 0 for no end, and the list of all extents in it
  * extent  distance from the last one's end (at first, the range's start), length, handle, and then the offset in the pack,
  *         or for handle 1 the bytes themselves. Handle 0 is zeros.
  * folder  number, list of (name, inode's number or 0 if the name is gone)
  * </pre>
+ *
+ * An inode without a time of birth counts as born at its last change. That is never too early, so no clean-up by age takes it too soon.
  */
 final class LayerWriter {
     static final int IS_DATABASE = 1;
     static final int IS_PLACEHOLDER = 2;
+    static final int HAS_BIRTH = 4;
+    static final int ALL_FLAGS = IS_DATABASE | IS_PLACEHOLDER | HAS_BIRTH;
 
     private static final Set<Range<Long>> WHOLE_FILE = Set.of(Range.closedOpen(0L, Long.MAX_VALUE));
 
@@ -76,15 +81,20 @@ final class LayerWriter {
     }
 
     private void inode(Inode inode) {
+        boolean hasBirth = tree.storesBirths && inode.born != inode.changed;
         out.number(inode.number);
         out.number(inode.mode);
         out.number((inode instanceof RegularFile file && file.isDatabase ? IS_DATABASE : 0)
-                | (inode instanceof Folder folder && folder.isPlaceholder ? IS_PLACEHOLDER : 0));
+                | (inode instanceof Folder folder && folder.isPlaceholder ? IS_PLACEHOLDER : 0)
+                | (hasBirth ? HAS_BIRTH : 0));
         out.number(inode.uid);
         out.number(inode.gid);
         signed(inode.modified);
         signed(inode.changed - inode.modified);
         signed(inode.accessed - inode.modified);
+        if (hasBirth) {
+            signed(inode.born - inode.modified);
+        }
         if (inode instanceof Symlink link) {
             text(link.target());
         } else if (inode instanceof RegularFile file) {
@@ -124,10 +134,7 @@ final class LayerWriter {
         out.number(folder.number);
         if (isWhole || !folder.isIndexed) {
             out.number(folder.entries().size());
-            folder.list(0, entry -> {
-                entry(entry.name, entry.inode);
-                return true;
-            });
+            folder.oldestFirst().forEach(entry -> entry(entry.name, entry.inode));
         } else {
             Set<String> names =
                     tree.changes.names.getOrDefault(folder, Map.of()).keySet();

@@ -64,7 +64,7 @@ public final class Rewrite {
         return rewrite == null && !isCrowded && tree.usage.isFragmented() ? ofFragments(tree) : rewrite;
     }
 
-    private static @Nullable Rewrite ofFragments(Tree tree) {
+    static @Nullable Rewrite ofFragments(Tree tree) {
         var rewrite = new Rewrite(tree);
         for (Fragments.Run run : Fragments.best(tree)) {
             run.file().extents.visit(run.from(), run.to(), (start, span) -> rewrite.add(run.file(), start, span));
@@ -128,7 +128,9 @@ public final class Rewrite {
         for (Move move : moves) {
             var unchanged = new ExtentList();
             // No write ever points at an old pack, and the pin has kept its handle from being given to another.
-            move.file().extents.visit(move.start(), move.start() + Span.length(move.span()), (start, span) -> {
+            // Zeros may have been set aside anew, after a truncation. Past the file's end they must stay out of packs.
+            long end = Math.min(move.start() + Span.length(move.span()), move.file().size);
+            move.file().extents.visit(move.start(), end, (start, span) -> {
                 if (Span.handle(span) == Span.handle(move.span())) {
                     int offset = move.position() + (int) (start - move.start());
                     unchanged.add(start, Span.of(made.handle, offset, Span.length(span)));

@@ -27,6 +27,7 @@ public final class Tree {
     final Contents contents = new Contents(this);
     final Progress progress = new Progress();
     Changes changes = new Changes();
+    boolean storesBirths;
 
     private final FileData data = new FileData(this);
     private final LongSupplier clock;
@@ -85,6 +86,11 @@ public final class Tree {
     /** Until it is set, there is no room. A tree that is over its new quota keeps all that it has. */
     public void setQuota(Quota newQuota) {
         quota = newQuota;
+    }
+
+    /** From now on its index has times of birth. Only a cluster of format 5 may store those, since 0.7.0 refuses such an index. */
+    public void storeBirths() {
+        storesBirths = true;
     }
 
     /** @param most what its neighbours leave it. Beyond that it gets no new names, and beyond twice that no writes. */
@@ -285,6 +291,7 @@ public final class Tree {
         inode.accessed = now();
         inode.modified = inode.accessed;
         inode.changed = inode.accessed;
+        inode.born = inode.accessed;
         count(inode, 1);
     }
 

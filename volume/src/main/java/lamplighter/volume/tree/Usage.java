@@ -2,7 +2,7 @@ package lamplighter.volume.tree;
 
 /** What a tree holds, deleted files that are still open included. */
 public final class Usage {
-    private static final int MEMORY_PER_INODE = 160;
+    private static final int MEMORY_PER_INODE = 168;
     private static final int MEMORY_PER_NAME = 120;
 
     /** Cleaning keeps the extents of a large volume this long on average, so that its index is quick to load. */
@@ -25,6 +25,15 @@ public final class Usage {
 
     public int files() {
         return Math.max(inodes, names);
+    }
+
+    /**
+     * About the {@link #memory} of a tree that has yet to be read. It errs low, so that whatever had room to grow has room to be read.
+     * A name, a link's target and an extent take at least as much memory as they do in the layers.
+     */
+    static long memoryOf(long files, long layerBytes) {
+        return files * (MEMORY_PER_INODE + MEMORY_PER_NAME - Index.MOST_BYTES_PER_INODE - Index.MOST_BYTES_PER_NAME)
+                + layerBytes;
     }
 
     boolean isFragmented() {

@@ -16,6 +16,7 @@ import lamplighter.volume.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tree and its index, with no kernel. {@code FUZZ_SCALE=100} runs a hundred times the seeds. */
 class IndexTest {
@@ -39,6 +40,7 @@ class IndexTest {
     @MethodSource("seeds")
     void everyRootGivesBackTheTreeWhileReadsAndCleaningAreUnderWay(int seed) throws Damage {
         random = new Random(seed);
+        stored.tree.storeBirths();
         int mostLayers = 0;
         for (int round = 0; round < 120; round++) {
             for (int calls = random.nextInt(random.nextBoolean() ? 10 : 1500); calls > 0; calls--) {
@@ -54,6 +56,7 @@ class IndexTest {
             assertThat(describe(stored.read(root).tree())).isEqualTo(describe(stored.tree));
             if (random.nextInt(10) == 0) {
                 stored.load(root);
+                stored.tree.storeBirths();
                 open.clear();
                 underWay.clear();
                 isCleaning = false;
@@ -85,7 +88,16 @@ class IndexTest {
                         tree.create(folder, name, Inode.REGULAR, Owner.ROOT).number(), new byte[0]);
             case 3 ->
                 tree.create(folder, name, random.nextInt(3) == 0 ? Inode.FOLDER : Inode.FIFO, new Owner(offset, 1));
-            case 4 -> tree.symlink(folder, name, "to " + offset, Owner.ROOT);
+            case 4 -> {
+                if (random.nextBoolean() || open.size() >= 5) {
+                    tree.symlink(folder, name, "to " + offset, Owner.ROOT);
+                } else {
+                    RegularFile nameless = tree.createNameless(folder, 0600, Owner.ROOT);
+                    expected.put(nameless.number(), new byte[0]);
+                    tree.remember(nameless);
+                    open.add(nameless);
+                }
+            }
             case 5, 6, 7 -> tree.unlink(folder, name, inode instanceof Folder);
             case 8, 9 ->
                 tree.rename(
@@ -126,7 +138,7 @@ class IndexTest {
         Tree tree = stored.tree;
         byte[] old = expected.get(file.number());
         byte[] now = Arrays.copyOf(old, Math.max(old.length, offset + length));
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(16)) {
             case 0 -> {
                 tree.set(file, new Attributes(offset, length, null, (long) offset, null, -1L * offset));
                 now = Arrays.copyOf(old, offset);
@@ -137,8 +149,22 @@ class IndexTest {
                 now = Arrays.copyOf(now, old.length);
             }
             case 2 -> {
-                tree.data().allocate(file, offset, length, false, offset % 2 == 0);
-                now = offset % 2 == 0 ? old : now;
+                boolean zeroes = random.nextBoolean();
+                boolean keepsSize = random.nextBoolean();
+                tree.data().allocate(file, offset, length, zeroes, keepsSize);
+                if (zeroes) {
+                    Arrays.fill(now, offset, offset + length, (byte) 0);
+                }
+                now = keepsSize ? Arrays.copyOf(now, old.length) : now;
+            }
+            case 4 -> { // As a log does that is emptied and set aside again.
+                tree.set(file, new Attributes(null, null, null, (long) length, null, null));
+                tree.data().allocate(file, 0, old.length + 1L, false, true);
+                now = Arrays.copyOf(old, length);
+            }
+            case 5 -> {
+                tree.data().allocate(file, 0, old.length + 1L, false, true);
+                now = old;
             }
             case 3 -> {
                 now = old;
@@ -167,7 +193,9 @@ class IndexTest {
     }
 
     private void beginCleaning() {
-        Rewrite rewrite = Rewrite.plan(stored.tree, Rewrite.Effort.THOROUGH, stored);
+        Rewrite rewrite = random.nextBoolean()
+                ? Rewrite.plan(stored.tree, Rewrite.Effort.THOROUGH, stored)
+                : Rewrite.ofFragments(stored.tree);
         if (rewrite != null) {
             isCleaning = true;
             underWay.add(() -> {
@@ -203,7 +231,8 @@ class IndexTest {
             inode.allocated(),
             inode.accessed(),
             inode.modified(),
-            inode.changed()
+            inode.changed(),
+            inode.born()
         };
         all.put(path, Arrays.toString(facts) + (inode instanceof Symlink link ? link.target() : ""));
         if (inode instanceof Folder folder) {
@@ -227,6 +256,27 @@ class IndexTest {
 
         assertThat(stored.index.cut(stored).length).isLessThan(empty + 4096 + 30);
         assertThat(stored.objects).isEmpty();
+    }
+
+    @Test
+    void beforeFormat5AFileCountsAsBornAtItsLastChange() throws Refusal, Damage {
+        RegularFile file = stored.create("a");
+        stored.write(file, 0, new byte[1]);
+
+        Inode read = stored.read(stored.index.cut(stored)).tree().root().child("a");
+
+        assertThat(read.born()).isEqualTo(file.changed()).isGreaterThan(file.born());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 200})
+    void aTreeIsNotExpectedToTakeMoreMemoryThanItDidAsItGrew(int nameLength) throws Refusal, Damage {
+        for (int i = 0; i < 5000; i++) {
+            stored.create("x".repeat(nameLength) + i);
+        }
+
+        long memory = stored.tree.usage().memory();
+        assertThat(Index.memoryOf(stored.index.cut(stored))).isBetween(memory * 3 / 4, memory);
     }
 
     @Test

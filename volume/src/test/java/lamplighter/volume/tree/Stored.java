@@ -38,6 +38,7 @@ final class Stored implements ObjectSink {
         index = read(root);
         tree = index.tree();
         tree.setQuota(new Quota(1 << 30, 100_000));
+        tree.flush(this);
         objects.keySet().retainAll(index.objects());
     }
 

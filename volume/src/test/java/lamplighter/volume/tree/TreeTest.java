@@ -88,13 +88,31 @@ class TreeTest {
         var seen = new ArrayList<Entry>();
         root.list(0, entry -> seen.add(entry) && seen.size() < 10);
 
-        for (int i = 0; i < 97; i++) {
+        for (int i = 3; i < 100; i++) {
             stored.tree.unlink(root, "" + i, false);
         }
-        stored.tree.rename(root, "97", root, "98", Tree.Renaming.REPLACE);
+        stored.tree.rename(root, "2", root, "1", Tree.Renaming.REPLACE);
         root.list(seen.getLast().position(), seen::add);
 
-        assertThat(seen.subList(10, seen.size())).extracting(Entry::name).containsExactly("98", "99");
+        assertThat(seen.subList(10, seen.size())).extracting(Entry::name).containsExactly("1", "0");
+    }
+
+    @Test
+    void aListingEndsThoughEachEntryIsRenamedAsItIsMet() throws Refusal {
+        Folder root = stored.tree.root();
+        for (String name : List.of("a", "b", "c")) {
+            stored.create(name);
+        }
+        var met = new ArrayList<Entry>();
+        for (int calls = 0; calls == met.size() && calls < 10; calls++) {
+            root.list(met.isEmpty() ? 0 : met.getLast().position(), entry -> !met.add(entry));
+            if (met.size() > calls) {
+                String name = met.getLast().name();
+                stored.tree.rename(root, name, root, "old " + name, Tree.Renaming.REPLACE);
+            }
+        }
+
+        assertThat(met).extracting(Entry::name).containsExactlyInAnyOrder("a", "b", "c");
     }
 
     @Test

@@ -48,6 +48,9 @@ public interface Apps {
         return Format.NEWEST;
     }
 
+    /** The cluster's format, after each read of the roster. */
+    default void setFormat(int format) {}
+
     /** Whether its apps can be run so that they reach nothing, as a rehearsal needs. Any thread may ask. */
     default boolean canShutOff() {
         return false;
