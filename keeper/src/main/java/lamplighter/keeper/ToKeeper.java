@@ -41,8 +41,7 @@ public sealed interface ToKeeper {
      * @param network the same for the network namespace whose packets are to wait for saves, if there is one
      * @param path an existing folder in that namespace
      * @param user who owns a new folder that the image lacks
-     * @param lazy globs for files that hold no reply. {@code *} and {@code ?} match within a name, and {@code **} across names. One with no
-     *     leading slash matches at any depth, and one that matches a folder matches all beneath it.
+     * @param lazy globs for files that hold no output until they are synced
      */
     record Mount(
             int handle,

@@ -54,7 +54,7 @@
  * <h2>Unlike a local disk</h2>
  *
  * There are no devices, extended attributes, ioctls or effective set-user-id bits, and reading moves no access time. {@code fsync} returns
- * at once, since output waits in its place. The kernel may split one {@code write} at a page's end, and
+ * at once, since output waits in its place, for lazy files too. The kernel may split one {@code write} at a page's end, and
  * a head can fall between the parts, as a SIGKILL can. {@code SEEK_HOLE} finds no hole, so {@code cp} fills a sparse file's holes.
  */
 package lamplighter.keeper;

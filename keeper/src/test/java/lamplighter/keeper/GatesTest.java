@@ -64,7 +64,7 @@ class GatesTest extends WithMachine {
         volume.mount().gate();
         long written = volume.counters().written();
 
-        volume.run("echo one >app.log; sync app.log; mkdir -p cache/a; echo two >cache/a/b; mv app.log old.log");
+        volume.run("echo one >app.log; mkdir -p cache/a; echo two >cache/a/b; mv app.log old.log");
 
         assertThat(volume.counters().written()).isEqualTo(written);
         Machine heir = newMachine(bucket);
@@ -76,6 +76,25 @@ class GatesTest extends WithMachine {
         });
         volume.run("mv cache/a kept");
         assertThat(volume.counters().written()).isGreaterThan(written);
+    }
+
+    @Test
+    void lazyFilesHoldOutputOnceTheyAreSynced() {
+        TestVolume volume = machine.open("shop");
+        volume.lazy = List.of("*.log");
+        volume.mount();
+        for (String change : List.of(
+                "echo x >a.log; sync a.log",
+                "echo x >>a.log; sync --data a.log",
+                "mv a.log b.log; sync .",
+                "echo x | dd of=b.log oflag=dsync conv=notrunc",
+                "echo x | dd of=b.log oflag=sync conv=notrunc",
+                "mkdir folder.log",
+                "echo x >folder.log/a")) {
+            long before = volume.counters().written();
+            volume.run(change);
+            assertThat(volume.counters().written()).as(change).isGreaterThan(before);
+        }
     }
 
     @Test

@@ -43,8 +43,10 @@ final class Requests {
     private static final int WRITE = 16;
     private static final int STATFS = 17;
     private static final int RELEASE = 18;
+    private static final int FSYNC = 20;
     private static final int INIT = 26;
     private static final int READDIR = 28;
+    private static final int FSYNCDIR = 30;
     private static final int CREATE = 35;
     private static final int FALLOCATE = 43;
     private static final int READDIRPLUS = 44;
@@ -63,6 +65,10 @@ final class Requests {
     private static final int WRITE_CACHE = 1;
     private static final int KILL_SUIDGID = 4;
     private static final int READ_LOCKOWNER = 2;
+
+    /** {@code O_SYNC} includes it. */
+    private static final int O_DSYNC = 010000;
+
     private static final int KEEP_SIZE = 1;
     private static final int PUNCH_HOLE = 2;
     private static final int ZERO_RANGE = 0x10;
@@ -142,14 +148,18 @@ final class Requests {
             case RELEASE -> opens.release(file(in), in.getLong(BODY), in.getInt(BODY + 8));
             case WRITE -> out.putInt(write(in)).putInt(0);
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
+            case FSYNC, FSYNCDIR -> {
+                // Without lazy files a sync changes nothing, and after this refusal the kernel sends no more.
+                Refusal.when(!tree.progress().hasLazyFiles(), ENOSYS);
+                tree.progress().sync();
+            }
             case STATFS -> replies.statistics(out);
             case READDIR, READDIRPLUS -> {
                 out.limit(out.position() + Math.min(in.getInt(BODY + 16), out.remaining()));
                 replies.listing(out, folder(in), in.getLong(BODY + 8), operation(in) == READDIRPLUS);
             }
-            // The kernel asks once, and then does without: flush, fsync, opening of folders, extended attributes, poll
-            // and
-            // ioctl.
+            // The kernel asks once, and then does without: flush, opening of folders, extended attributes,
+            // poll and ioctl.
             // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);
         }
@@ -174,6 +184,10 @@ final class Requests {
         }
         tree.data().write(file, offset, in.slice(BODY + 40, size), false);
         opens.written(file, in.getLong(BODY), offset, offset + size);
+        // In direct I/O the kernel sends no FSYNC for such a write.
+        if ((in.getInt(BODY + 32) & O_DSYNC) != 0) {
+            tree.progress().sync();
+        }
         // The kernel leaves this to the server in direct I/O.
         int kept = file.mode() & ~04000 & ((file.mode() & 010) == 0 ? ~0 : ~02000);
         if ((in.getInt(BODY + 20) & KILL_SUIDGID) != 0 && kept != file.mode()) {

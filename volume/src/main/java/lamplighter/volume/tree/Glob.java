@@ -5,7 +5,10 @@ import java.util.function.IntPredicate;
 
 /**
  * A pattern for paths. {@code *} and {@code ?} match within a name, and {@code **} matches any number of names. A pattern that does
- * not begin with a slash matches at any depth. One that matches a folder matches all beneath it.
+ * not begin with a slash matches at any depth.
+ *
+ * <p>A pattern matches a folder, and all beneath it, only if it ends in that folder's exact name, a slash or {@code **}. So {@code *log} does not
+ * catch the files of {@code blog}.
  *
  * <p>The JDK's globs become regular expressions, on which a customer's pattern and name could take years.
  */
@@ -13,9 +16,13 @@ final class Glob {
     private static final String ANY_DEPTH = "**";
 
     private final List<String> parts;
+    private final boolean isForFolders;
 
     Glob(String pattern) {
-        String whole = (pattern.startsWith("/") ? "" : ANY_DEPTH + "/") + pattern + "/" + ANY_DEPTH;
+        String last = pattern.substring(pattern.lastIndexOf('/') + 1);
+        isForFolders = last.equals(ANY_DEPTH) || !(last.contains("*") || last.contains("?"));
+        String whole =
+                (pattern.startsWith("/") ? "" : ANY_DEPTH + "/") + pattern + (isForFolders ? "/" + ANY_DEPTH : "");
         parts = pattern.isEmpty()
                 ? List.of()
                 : List.of(whole.split("/", -1)).stream()
@@ -23,12 +30,13 @@ final class Glob {
                         .toList();
     }
 
-    boolean matches(List<String> path) {
-        return matches(
-                parts.size(),
-                path.size(),
-                part -> parts.get(part).equals(ANY_DEPTH),
-                (part, name) -> nameMatches(parts.get(part), path.get(name)));
+    boolean matches(List<String> path, boolean isFolder) {
+        return (isForFolders || !isFolder)
+                && matches(
+                        parts.size(),
+                        path.size(),
+                        part -> parts.get(part).equals(ANY_DEPTH),
+                        (part, name) -> nameMatches(parts.get(part), path.get(name)));
     }
 
     private static boolean nameMatches(String part, String name) {

@@ -13,10 +13,13 @@ public final class Progress {
     private long written;
     private long upkeep;
 
+    /** What {@link #due} was after the last change to a lazy file. */
+    private long lazilyWritten;
+
     private enum Urgency {
         /** SQLite makes it again. It goes with the next save, and causes none. */
         SCRATCH,
-        /** It is saved soon, and no output waits for it. */
+        /** It is saved soon, and no output waits for it until the app syncs. */
         LAZY,
         /** No output may overtake it. */
         HOLDING
@@ -42,6 +45,26 @@ public final class Progress {
         lazy = globs.stream().map(Glob::new).toList();
     }
 
+    /** Whether a sync can change what output waits for. */
+    public boolean hasLazyFiles() {
+        return !lazy.isEmpty();
+    }
+
+    /** The app has synced a file or a folder. Output waits for all lazy changes so far, since a head cannot hold one without the others. */
+    public void sync() {
+        written = Math.max(written, lazilyWritten);
+    }
+
+    /** Whether a change to the file would be saved soon. */
+    public boolean isSavedSoon(RegularFile file) {
+        return urgency(file) != Urgency.SCRATCH;
+    }
+
+    /** Whether output would wait for a change to the file. */
+    public boolean holdsOutput(RegularFile file) {
+        return urgency(file) == Urgency.HOLDING;
+    }
+
     /** Counts a change to how the tree is stored, which the app cannot see. */
     public void countUpkeep() {
         upkeep++;
@@ -55,6 +78,8 @@ public final class Progress {
         }
         if (urgency == Urgency.HOLDING) {
             written = due;
+        } else if (urgency == Urgency.LAZY) {
+            lazilyWritten = due;
         }
     }
 
@@ -70,7 +95,7 @@ public final class Progress {
         if (inode instanceof RegularFile file && isScratch(file)) {
             return Urgency.SCRATCH;
         }
-        return isLazy(entry) ? Urgency.LAZY : Urgency.HOLDING;
+        return isLazy(entry, inode instanceof Folder) ? Urgency.LAZY : Urgency.HOLDING;
     }
 
     /** A mere read of a database in WAL mode makes and deletes both of these. */
@@ -78,7 +103,7 @@ public final class Progress {
         return file.isBesideDatabase("-shm") || (file.size == 0 && file.isBesideDatabase("-wal"));
     }
 
-    private boolean isLazy(Entry entry) {
+    private boolean isLazy(Entry entry, boolean isFolder) {
         if (lazy.isEmpty()) {
             return false;
         }
@@ -86,6 +111,6 @@ public final class Progress {
         for (Entry step = entry; step != null; step = step.folder.entry) {
             path.add(step.name);
         }
-        return lazy.stream().anyMatch(glob -> glob.matches(path.reversed()));
+        return lazy.stream().anyMatch(glob -> glob.matches(path.reversed(), isFolder));
     }
 }

@@ -64,6 +64,11 @@ class TreeTest {
     @CsvSource({
         "*.log, data/a.log, true",
         "*.log, data/a.log.db, false",
+        "*log, data/blog/index.html, false",
+        "/data/cache/*, data/cache/a/b, false",
+        "*log/, data/blog/index.html, true",
+        "/data/*log/**, data/blog/a/b, true",
+        "**, data/a/b, true",
         "logs, data/logs/a/b, true",
         "/logs, data/logs/a, false",
         "/data/*/x, data/a/x, true",
@@ -76,7 +81,7 @@ class TreeTest {
         "*a*a*a*a*a*a*a*a*a*a*a*a*b, aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa, false"
     })
     void globs(String glob, String path, boolean matches) {
-        assertThat(new Glob(glob).matches(List.of(path.split("/", -1)))).isEqualTo(matches);
+        assertThat(new Glob(glob).matches(List.of(path.split("/", -1)), false)).isEqualTo(matches);
     }
 
     @Test
