@@ -92,13 +92,19 @@ public final class Session {
 
     /** Runs the work, and then ends the session. */
     public <T> CompletableFuture<T> runLast(Function<Session, CompletableFuture<T>> work) {
-        return run(work).whenComplete((_, _) -> deadline.end());
+        return run(work).whenComplete((_, _) -> fail(ended()));
+    }
+
+    private static OperatorException ended() {
+        return OperatorException.unavailable("the command has ended");
     }
 
     /** A failure ends the session, since what it has read can no longer be trusted. */
     public <T> CompletableFuture<T> run(Function<Session, CompletableFuture<T>> work) {
+        if (isOver()) {
+            return CompletableFuture.failedFuture(ended());
+        }
         var result = new CompletableFuture<T>();
-
         Consumer<Throwable> failIt = result::completeExceptionally;
         running.add(failIt);
         var _ = Futures.done().thenCompose(_ -> work.apply(this)).whenComplete((value, failure) -> {
@@ -277,7 +283,8 @@ public final class Session {
         deadline.end();
         Throwable failure =
                 cause instanceof CatalogDamage ? OperatorException.damage(requireNonNull(cause.getMessage())) : cause;
-        List.copyOf(running).forEach(failIt -> failIt.accept(failure));
+        List<Consumer<Throwable>> failing = List.copyOf(running);
         running.clear();
+        failing.forEach(failIt -> failIt.accept(failure));
     }
 }

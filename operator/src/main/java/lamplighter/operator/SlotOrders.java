@@ -336,7 +336,7 @@ final class SlotOrders {
             if (edits.isEmpty()) {
                 request.result.complete(Optional.empty());
             }
-        } catch (OperatorException refusal) {
+        } catch (RuntimeException refusal) {
             request.result.completeExceptionally(refusal);
         }
     }
@@ -367,12 +367,18 @@ final class SlotOrders {
                 }));
     }
 
+    /** The check is its caller's own, so its failure is that caller's alone (rule 33). The round waits for it no longer than the caller does. */
     private static CompletableFuture<?> dropIfOvertaken(Request request) {
-        return request.isStillDue.get().thenAccept(due -> {
-            if (!due) {
-                request.result.complete(Optional.empty());
-            }
-        });
+        CompletableFuture<?> checked = Futures.done()
+                .thenCompose(_ -> request.isStillDue.get())
+                .whenComplete((due, failure) -> {
+                    if (failure != null) {
+                        request.result.completeExceptionally(Futures.cause(failure));
+                    } else if (!due) {
+                        request.result.complete(Optional.empty());
+                    }
+                });
+        return CompletableFuture.anyOf(checked, request.result).exceptionally(_ -> null);
     }
 
     private static void fail(List<Request> these, Throwable failure) {

@@ -1,7 +1,5 @@
 package lamplighter.cli.cluster;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import lamplighter.cli.common.Converters;
@@ -75,6 +73,10 @@ public final class RestoreCommand extends RecoveringCommand {
         if (app == null ? newName != null : lostOnly || rehearsal) {
             throw wrongUsage("--as needs --app, which goes with neither --lost-only nor --rehearsal");
         }
+        if ((noneCutOff || waitForRides) && (lostOnly || app != null)) {
+            throw wrongUsage(
+                    "--app and --lost-only fence no box, so they take neither --none-cut-off nor --wait-for-rides");
+        }
         Purpose purpose = rehearsal ? Purpose.REHEARSAL : sourceIsGone ? Purpose.SOURCE_IS_GONE : Purpose.UNSTATED;
         var archive = FolderArchive.open(folder);
         if (lostOnly) {
@@ -103,12 +105,8 @@ public final class RestoreCommand extends RecoveringCommand {
 
     private int restoreApp(Archive archive, String name) {
         var restore = new AppRestore(archive, name, progress());
-        AppRestore.Result result = operate(operator -> restore.run(
-                forVolumes(operator.context()),
-                operator.changes(),
-                requireNonNullElse(newName, name),
-                sourceIsGone,
-                !skipKeyCheck));
+        AppRestore.Result result = operate(operator ->
+                restore.run(forVolumes(operator.context()), operator.changes(), newName, sourceIsGone, !skipKeyCheck));
         var json = VolumeJson.replaced(result.app(), result.undo())
                 .put("taken", result.at().toString());
         result.hostnames().forEach(json.putArray("hostnames")::add);

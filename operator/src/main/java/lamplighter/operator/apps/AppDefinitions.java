@@ -52,7 +52,8 @@ public final class AppDefinitions {
 
     /**
      * Makes an app, unless the name is taken. One with a definition takes no hostname, and does not run, until its owner has that. Whoever finds
-     * such an app unfinished goes on with it, and the first definition to reach its slot wins.
+     * such an app unfinished goes on with it, and the first definition to reach its slot wins. An app that a restore has
+     * left unfinished has a customer's id and files, so its name counts as taken.
      */
     public CompletableFuture<Defined> create(String name, Map<String, String> keys) {
         AppRegistry registry = changes.registryOf(name);
@@ -70,7 +71,7 @@ public final class AppDefinitions {
                 .thenCompose(read -> {
                     AppRow app = requireNonNull(read.app());
                     boolean isOurs = app.id().equals(id);
-                    if (!isOurs && !app.isBeingCreated()) {
+                    if (app.isBeingRestored() || (!isOurs && !app.isBeingCreated())) {
                         throw DefinitionChange.taken(name);
                     }
                     Definition definition = first.apply(read.roster(), app.id());

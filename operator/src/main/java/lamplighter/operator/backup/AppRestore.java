@@ -1,6 +1,7 @@
 package lamplighter.operator.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -113,19 +114,20 @@ public final class AppRestore {
     }
 
     /**
-     * @param name for an app that has been deleted
+     * @param newName for an app that has been deleted, or null
      * @param sourceIsGone the operator's word that the app runs in no other fleet
      */
     public CompletableFuture<Result> run(
-            Context context, HostChanges changes, String name, boolean sourceIsGone, boolean checksKeys) {
+            Context context, HostChanges changes, @Nullable String newName, boolean sourceIsGone, boolean checksKeys) {
         return (checksKeys ? NeededKeys.of(List.of(state)).requireHeld(context) : Futures.done())
                 .thenCompose(_ -> Session.once(
                         context,
                         session -> check(session, sourceIsGone)
-                                .thenCompose(_ -> changes.registryOf(name)
+                                .thenCompose(_ -> changes.registryOf(requireNonNullElse(newName, saved.name()))
                                         .revive(
                                                 saved.id(),
-                                                state.versions().current().constraint()))
+                                                state.versions().current().constraint(),
+                                                newName != null))
                                 .thenCompose(row -> restore(
                                                 new AppAtHand(session, changes, row.name(), row.id()),
                                                 changes,
@@ -169,7 +171,7 @@ public final class AppRestore {
                 .thenCompose(_ -> ClassMove.steer(
                         context, changes, ref, state.versions().current().constraint()))
                 .thenCompose(_ -> giveState(app, ref))
-                .thenCompose(_ -> changes.registryOf(ref.name()).markDefined(ref, null));
+                .thenCompose(_ -> changes.registryOf(ref.name()).markRestored(ref));
     }
 
     /** An app whose record of its volume was lost gets that volume back first, so that the snapshot keeps what it holds. */

@@ -11,9 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.protocol.kernel.Conditions;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -49,7 +51,9 @@ public final class AppRegistry {
 
     /** Why nothing else may be done with an app that {@link AppRow#isBeingCreated}. */
     public static String unfinished(AppRow app) {
-        return "app %s is still being created; if that was interrupted, create it again or delete it"
+        return (app.isBeingRestored()
+                        ? "app %s is being restored; if that was interrupted, restore it again or delete it"
+                        : "app %s is still being created; if that was interrupted, create it again or delete it")
                 .formatted(app.name());
     }
 
@@ -141,10 +145,12 @@ public final class AppRegistry {
     }
 
     /**
-     * For a restore: completes with the app that has this id, under whatever name. If there is none, it is made as one that is being created,
+     * For a restore: completes with the app that has this id, under whatever name. If there is none, it is made as one that is being restored,
      * with a generation above all that it has had.
+     *
+     * @param needsTheName whether to refuse if the app lives under another name
      */
-    public CompletableFuture<AppRow> revive(AppId id, Constraint constraint) {
+    public CompletableFuture<AppRow> revive(AppId id, Constraint constraint, boolean needsTheName) {
         return edit(draft -> {
                     draft.need(List.of(Range.NAMES));
                     Optional<AppRow> living = draft.stored()
@@ -154,21 +160,43 @@ public final class AppRegistry {
                             .filter(app -> app.id().equals(id) && !app.isGone())
                             .findAny();
                     AppRow named = living.orElse(draft.app(name));
-                    if (living.isPresent() || (named != null && named.isDeleting())) {
+                    if (needsTheName
+                            && named != null
+                            && !named.isDeleting()
+                            && !named.name().equals(name)) {
+                        throw OperatorException.conflict(
+                                "nothing was restored: the app lives, as %s, and --as only renames one that was deleted. Leave --as out to put the backup in its place"
+                                        .formatted(named.name()));
+                    } else if (living.isPresent() || (named != null && named.isDeleting())) {
                         return requireNonNull(named);
                     } else if (named != null) {
                         throw OperatorException.conflict(
                                 "nothing was restored: the name %s is now another app's. Give this one a new name with --as"
                                         .formatted(name));
                     }
+                    FormatCheck.require(draft.roster(), Format.V5, "restoring a deleted app");
                     draft.createApp(name, id, constraint);
-                    draft.put(requireNonNull(draft.app(name)).withDefined(true));
+                    draft.put(requireNonNull(draft.app(name))
+                            .with(AppRow.Status.RESTORING, draft.version())
+                            .withDefined(true));
                     draft.raise(name);
                     return requireNonNull(draft.app(name));
                 })
                 .thenCompose(app -> app.isDeleting()
-                        ? changes.settle(List.of(app)).thenCompose(_ -> revive(id, constraint))
+                        ? changes.settle(List.of(app)).thenCompose(_ -> revive(id, constraint, needsTheName))
                         : completedFuture(app));
+    }
+
+    /** The restore that has {@linkplain #revive revived} the app has given it all that the backup has. */
+    public CompletableFuture<?> markRestored(AppRef ref) {
+        return edit(draft -> {
+                    AppRow app = draft.app(ref);
+                    if (app != null && app.isBeingRestored()) {
+                        draft.put(app.with(AppRow.Status.LIVE, draft.version()));
+                    }
+                    return true;
+                })
+                .thenCompose(_ -> markDefined(ref, null));
     }
 
     /** The caller's request id, once it has called {@link #create}. */
@@ -204,7 +232,9 @@ public final class AppRegistry {
         requested = creation.is(madeBy) ? ref.id() : requested;
         return edit(Stream.concat(Stream.of(name), Stream.ofNullable(madeBy).map(RequestRow::nameOf)), draft -> {
             AppRow app = draft.app(ref);
-            if (app != null && app.isBeingCreated() && madeBy != null) {
+            if (app != null && app.isBeingRestored()) {
+                return false; // It has been deleted since the caller found it.
+            } else if (app != null && app.isBeingCreated() && madeBy != null) {
                 draft.put(new RequestRow(madeBy, app.id().text(), draft.version()));
             }
             if (app != null && !app.isDeleting() && (!app.defined() || app.isBeingCreated())) {
@@ -223,7 +253,7 @@ public final class AppRegistry {
     public CompletableFuture<?> abandon(AppRef ref) {
         return edit(draft -> {
                     AppRow app = draft.app(ref);
-                    if (app != null && app.isBeingCreated()) {
+                    if (app != null && app.isBeingCreated() && !app.isBeingRestored()) {
                         var _ = AppSteps.beginDeletion(draft, app);
                         creation.forget(draft);
                     }

@@ -67,7 +67,7 @@ final class AppSteps {
                         ? delete(app, other, drop)
                         : delete(app, other, drop)
                                 .thenCombine(delete(app, app.slot(), drop), (there, here) -> there.flatMap(_ -> here));
-            case NEW, LIVE, GONE -> throw new IllegalArgumentException("app " + app.name() + " is settled");
+            case NEW, RESTORING, LIVE, GONE -> throw new IllegalArgumentException("app " + app.name() + " is settled");
         };
     }
 

@@ -124,9 +124,6 @@ final class Raises {
 
     private static boolean isKnownToEdges(CatalogDraft draft, AppRow app) {
         AppRow stored = AppRow.among(draft.storedRows(app.name()));
-        return stored != null
-                && stored.id().equals(app.id())
-                && stored.slot() == app.slot()
-                && stored.status() != AppRow.Status.NEW;
+        return stored != null && stored.id().equals(app.id()) && stored.slot() == app.slot() && !stored.isNew();
     }
 }

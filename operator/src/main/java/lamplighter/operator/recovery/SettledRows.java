@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A catalog's rows with every change brought to its end. That takes no steps once nothing runs and every generation is to rise:
  * a hostname is with the app that it was granted to, a deleted app is gone, and a move ends wherever the app is put. Only a
- * create that has stored no definition stays open, for its repeat.
+ * create or a restore that has stored no definition stays open, for its repeat.
  */
 public final class SettledRows {
     private final Map<String, AppRow> apps = new LinkedHashMap<>();
@@ -48,7 +48,7 @@ public final class SettledRows {
      * @param awaitsDefinition as its state in that slot says
      */
     public void place(AppRow app, int slot, boolean defined, boolean awaitsDefinition) {
-        AppRow.Status status = app.isBeingCreated() && awaitsDefinition ? AppRow.Status.NEW : AppRow.Status.LIVE;
+        AppRow.Status status = app.isBeingCreated() && awaitsDefinition ? app.status() : AppRow.Status.LIVE;
         put(new AppRow(app.name(), app.id(), slot, app.offset(), status, app.move(), app.version(), defined));
     }
 
@@ -80,7 +80,7 @@ public final class SettledRows {
                     app.id(),
                     app.slot(),
                     0,
-                    app.isBeingCreated() ? AppRow.Status.NEW : AppRow.Status.LIVE,
+                    app.isBeingCreated() ? app.status() : AppRow.Status.LIVE,
                     move == null ? null : new AppRow.Move(app.slot(), version, version, move.at()),
                     version,
                     app.defined()));

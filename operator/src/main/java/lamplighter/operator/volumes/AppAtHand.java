@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
@@ -54,11 +55,17 @@ public final class AppAtHand {
 
     /** Fails if the app has been deleted, or the bucket restored, since the first time. */
     public CompletableFuture<Found> read() {
-        return readAfter(-1);
+        return readAfter(-1)
+                .thenCompose(read -> read.found() != null
+                        ? completedFuture(read.found())
+                        : changes.settle(List.of(read.row())).thenCompose(_ -> read()));
     }
 
+    /** @param found null while the app is being moved */
+    private record Read(AppRow row, @Nullable Found found) {}
+
     /** @param outdated a version of the catalog that is older than the app's fence */
-    private CompletableFuture<Found> readAfter(long outdated) {
+    private CompletableFuture<Read> readAfter(long outdated) {
         return session.catalog(List.of(Range.ofName(name))).thenCompose(catalog -> {
             AppRow row = catalog.app(name);
             Roster roster = session.rosters().roster();
@@ -73,7 +80,7 @@ public final class AppAtHand {
             id = row.id();
             floor = roster.floor();
             if (row.isUnsettled()) {
-                return changes.settle(List.of(row)).thenCompose(_ -> read());
+                return completedFuture(new Read(row, null));
             }
             long version = catalog.head().version();
             if (version <= outdated) {
@@ -85,27 +92,29 @@ public final class AppAtHand {
                             ? readAfter(version) // It may have left that slot.
                             : session.slots()
                                     .stateOf(row.id(), stored.binding())
-                                    .thenApply(state -> new Found(row, version, stored.binding(), state, roster)));
+                                    .thenApply(state ->
+                                            new Read(row, new Found(row, version, stored.binding(), state, roster))));
         });
     }
 
     /**
-     * Completes with false if the app has left the slot first.
+     * Completes once the app's owner has carried the order out, in whichever slot the app is by then.
      *
      * @param order is asked again before each attempt to place it, and may refuse by throwing
      */
-    public CompletableFuture<Boolean> give(Function<Found, Order> order) {
+    public CompletableFuture<Void> give(Function<Found, Order> order) {
         return read().thenCompose(found -> {
             Order first = order.apply(found);
             int slot = found.row().slot();
+            // Other callers' orders wait for this check. So it must end with this session, and settle no move, which
+            // takes orders too.
+            Supplier<CompletableFuture<Boolean>> isStillDue = () -> session.run(_ -> readAfter(-1))
+                    .thenApply(now -> now.found() != null
+                            && now.row().slot() == slot
+                            && order.apply(now.found()).key().equals(first.key()));
             return changes.orders()
-                    .give(
-                            slot,
-                            first,
-                            Order.USUAL_LIMIT,
-                            () -> read().thenApply(now -> now.row().slot() == slot
-                                    && order.apply(now).key().equals(first.key())))
-                    .thenApply(Optional::isPresent);
+                    .give(slot, first, Order.USUAL_LIMIT, isStillDue)
+                    .thenCompose(placed -> placed.isPresent() ? Futures.done() : give(order));
         });
     }
 

@@ -296,4 +296,39 @@ class VolumeBackupTest extends WithVolumes {
             assertThat(List.of(text(SHOP), cluster.state(SHOP))).containsExactly("first of " + SHOP, "first");
         }
     }
+
+    @Test
+    void aSignUpNeverFinishesARestoreAndGetsItsApp() {
+        AppId id = cluster.routed(SHOP).app().id();
+        var definitions = new AppDefinitions(cluster.context, cluster.changes, Sealer.NONE);
+        backUp();
+        int refused = 0;
+        boolean wasInterrupted = true;
+        for (int calls = 1; wasInterrupted; calls += 11) {
+            world.await(cluster.changes.deleteApp(SHOP));
+            wasInterrupted = interrupt(calls, context -> restoringApp(context, SHOP, SHOP));
+
+            if (world.await(cluster.changes.registryOf(SHOP).read()).app() != null) {
+                assertThatThrownBy(() -> world.await(definitions.create(SHOP, Map.of("command", "another"))))
+                        .hasMessageContaining("already");
+                refused++;
+            }
+
+            restoreApp(SHOP);
+            assertThat(cluster.routed(SHOP).app().id()).isEqualTo(id);
+            assertThat(cluster.state(SHOP)).isEqualTo("first");
+        }
+        assertThat(refused).isGreaterThan(2);
+    }
+
+    @Test
+    void aNewNameIsRefusedForAnAppThatLives() {
+        backUp();
+        cluster.commit(SHOP, "second");
+
+        assertThatThrownBy(() -> world.await(restoringApp(cluster.context, SHOP, "monday")))
+                .hasMessageContaining("the app lives, as " + SHOP);
+
+        assertThat(cluster.state(SHOP)).isEqualTo("second");
+    }
 }

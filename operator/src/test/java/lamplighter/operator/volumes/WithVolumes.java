@@ -293,7 +293,8 @@ abstract class WithVolumes {
     }
 
     CompletableFuture<AppRestore.Result> restoringApp(Context context, String app, String as) {
-        return new AppRestore(archive, app, Progress.NONE).run(context, new HostChanges(context), as, false, false);
+        return new AppRestore(archive, app, Progress.NONE)
+                .run(context, new HostChanges(context), as.equals(app) ? null : as, false, false);
     }
 
     AppRestore.Result restoreApp(String app) {

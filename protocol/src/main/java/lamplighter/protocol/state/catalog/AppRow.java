@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * NEW --a hostname goes live, or it is defined--> LIVE --> MOVING --its state is in the other slot--> MOVED --the old copy is dropped--> LIVE
+ * RESTORING --its restore has ended--> LIVE
  * any of these --> DELETING --it has stopped, and its state is dropped--> GONE
  * </pre>
  *
@@ -36,6 +37,8 @@ public record AppRow(
     public enum Status {
         /** No edge has ever routed to it. */
         NEW,
+        /** As {@link #NEW}, but made by a restore under a deleted app's id. Only a restore may finish it. It needs format 5. */
+        RESTORING,
         LIVE,
         /** Edges hold its requests. */
         MOVING,
@@ -80,7 +83,15 @@ public record AppRow(
 
     /** Whether it was made with a definition, which its slot may not have yet. It takes no hostname until then. */
     public boolean isBeingCreated() {
-        return status == Status.NEW && defined;
+        return isNew() && defined;
+    }
+
+    public boolean isNew() {
+        return status == Status.NEW || isBeingRestored();
+    }
+
+    public boolean isBeingRestored() {
+        return status == Status.RESTORING;
     }
 
     public boolean isDeleting() {

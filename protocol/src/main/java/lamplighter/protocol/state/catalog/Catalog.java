@@ -151,7 +151,7 @@ public final class Catalog {
     public @Nullable Lookup lookupAppWithProof(String name) {
         var hasChanged = new AtomicBoolean();
         AppRow app = AppRow.among(rowsAt(Range.positionOf(name), name, () -> hasChanged.set(true)));
-        return app == null || app.status() == AppRow.Status.NEW || app.isDeleting()
+        return app == null || app.isNew() || app.isDeleting()
                 ? null
                 : new Lookup(
                         app, app.status() == AppRow.Status.MOVING, hasChanged.get() ? Route.NO_PROOF : proofs.of(app));

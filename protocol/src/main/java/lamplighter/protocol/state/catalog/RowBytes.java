@@ -23,7 +23,8 @@ final class RowBytes {
             AppRow.Status.GONE,
             HostRow.Status.ARRIVING,
             HostRow.Status.LEAVING,
-            HostRow.Status.GONE);
+            HostRow.Status.GONE,
+            AppRow.Status.RESTORING);
     private static final int STATUS = 0xf;
 
     /** In place of a status. */

@@ -113,6 +113,7 @@ final class RowText {
     private static String codeOf(AppRow.Status status) {
         return switch (status) {
             case NEW -> "n";
+            case RESTORING -> "restoring";
             case LIVE -> "a";
             case MOVING -> UNSETTLED + "moving";
             case MOVED -> UNSETTLED + "moved";
