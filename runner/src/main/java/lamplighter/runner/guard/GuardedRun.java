@@ -297,7 +297,7 @@ final class GuardedRun implements LiveRun {
         DiskWork.run(work, thread, done, why -> ended(Ending.notStarted(why)));
     }
 
-    private boolean isKilled() {
+    boolean isKilled() {
         return phase == Phase.KILLED || phase == Phase.GONE;
     }
 

@@ -181,16 +181,16 @@ final class Runs {
     }
 
     void reached(int run) {
-        find(run).ifPresent(GuardedRun::reached);
+        with(run, GuardedRun::reached);
     }
 
     void promote(int run) {
-        find(run).ifPresent(GuardedRun::promote);
+        with(run, GuardedRun::promote);
         kind.startIsOver();
     }
 
     void stop(int run) {
-        find(run).ifPresent(live -> live.stop(stopTimeoutOf(live.run()), thawedTime));
+        with(run, live -> live.stop(stopTimeoutOf(live.run()), thawedTime));
     }
 
     private Duration stopTimeoutOf(Run run) {
@@ -204,7 +204,7 @@ final class Runs {
     }
 
     void askUnharmed(int run) {
-        find(run).ifPresent(live -> live.ifUnharmed(() -> agent.accept(new ToAgent.Unharmed(run))));
+        with(run, live -> live.ifUnharmed(() -> agent.accept(new ToAgent.Unharmed(run))));
     }
 
     /** No run may be started afterwards. */
@@ -224,19 +224,27 @@ final class Runs {
         return Optional.ofNullable(runs.get(run));
     }
 
+    private void with(int run, Consumer<GuardedRun> task) {
+        find(run).ifPresent(live -> RunTasks.confine(live, () -> task.accept(live)));
+    }
+
     private GuardedRun add(Run run) {
-        var live = new GuardedRun(run, enclosures, thread, output, this::report);
+        var tasks = new RunTasks(thread);
+        var live = new GuardedRun(run, enclosures, tasks, output, this::report);
+        tasks.belongTo(live);
         runs.put(run.id(), live);
         live.whenGone(() -> live.connections(sockets).ifPresent(left -> ended.add(run, left, stopTimeoutOf(run))));
         return live;
     }
 
-    private static void attempt(LiveRun live, Step step) {
-        try {
-            step.take(live);
-        } catch (IOException e) {
-            live.ended(Ending.notStarted(e.getMessage()));
-        }
+    private static void attempt(GuardedRun live, Step step) {
+        RunTasks.confine(live, () -> {
+            try {
+                step.take(live);
+            } catch (IOException e) {
+                live.ended(Ending.notStarted(e.getMessage()));
+            }
+        });
     }
 
     private void report(ToAgent news) {

@@ -1,6 +1,7 @@
 package lamplighter.runner.guard;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +50,11 @@ final class Termination {
     /** Threads, of the oldest processes. */
     private static final int MOST_COUNTED = 512;
 
+    /** Among all the run's processes, since every other run waits for this thread meanwhile. */
+    private static final int DESCRIPTORS_SEARCHED = 8192;
+
+    private static final int MOST_SEARCHED_OF_ONE = 1024;
+
     private final Duration patience;
 
     /** Parents first. */
@@ -87,6 +93,8 @@ final class Termination {
 
         @Nullable
         Member parent;
+
+        final List<Member> children = new ArrayList<>();
 
         /** What may put its trap off: its youngest child that reads no other's output, unless that is in the background. */
         @Nullable
@@ -149,8 +157,8 @@ final class Termination {
         }
 
         @Nullable
-        Integer descriptorOf(String pipe) {
-            childrenMayFeed = childrenMayFeed == null ? Manners.inputs(pid) : childrenMayFeed;
+        Integer descriptorOf(String pipe, int searched) {
+            childrenMayFeed = childrenMayFeed == null ? Manners.inputs(pid, searched) : childrenMayFeed;
             return childrenMayFeed.get(pipe);
         }
 
@@ -201,15 +209,20 @@ final class Termination {
             members.add(member);
         }
         Set<String> fromApps = outputsOfApps();
+        int parents = (int) members.stream().filter(one -> one.hasChild).count();
+        int searched = Math.min(MOST_SEARCHED_OF_ONE, DESCRIPTORS_SEARCHED / Math.max(1, parents));
         for (Member one : members) {
             for (Member above = one.parent; above != null; above = above.parent) {
-                notePipes(one, above, fromApps);
+                notePipes(one, above, fromApps, searched);
             }
         }
         countSignals();
         for (Member one : members) {
             while (one.parent != null && one.parent.onlyReads) {
                 one.parent = one.parent.parent;
+            }
+            if (one.parent != null) {
+                one.parent.children.add(one);
             }
         }
     }
@@ -245,7 +258,7 @@ final class Termination {
                         .orElse(null);
                 if (counter != null) {
                     counters.put(one, counter);
-                    left -= counter.threads();
+                    left -= Math.max(counter.threads(), one.catches ? 1 : senders.size()); // A refusal takes time too.
                 }
             }
         }
@@ -253,18 +266,22 @@ final class Termination {
 
     /** From another than the guard. One that waits for the signal with no handler, as tini does, also shows it by passing it on. */
     private boolean hasHadItsSignal(Member one) {
-        SignalCounter counter = counters.get(one);
-        return (counter != null && counter.hasCome())
-                || (one.heeds
-                        && !one.catches
-                        && members.stream()
-                                .anyMatch(
-                                        child -> one.equals(child.parent) && child.waits() && hasHadItsSignal(child)));
+        var next = new ArrayDeque<>(List.of(one));
+        for (Member each = next.poll(); each != null; each = next.poll()) {
+            SignalCounter counter = counters.get(each);
+            if (counter != null && counter.hasCome()) {
+                return true;
+            }
+            if (each.heeds && !each.catches) {
+                each.children.stream().filter(Member::waits).forEach(next::add);
+            }
+        }
+        return false;
     }
 
-    private void notePipes(Member writer, Member ancestor, Set<String> fromApps) {
+    private void notePipes(Member writer, Member ancestor, Set<String> fromApps, int searched) {
         for (String pipe : writer.outputs) {
-            Integer descriptor = ancestor.outputs.contains(pipe) ? null : ancestor.descriptorOf(pipe);
+            Integer descriptor = ancestor.outputs.contains(pipe) ? null : ancestor.descriptorOf(pipe, searched);
             if (descriptor != null) {
                 if (fromApps.contains(pipe) && held.size() < MOST_HELD) {
                     held.computeIfAbsent(

@@ -1,8 +1,5 @@
 package lamplighter.runner.linux;
 
-import static java.util.Objects.requireNonNullElse;
-
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -11,13 +8,10 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** What {@code /proc} shows, beyond {@link ProcessStat}, of how a process will take a stop. No call touches a disk. */
 public final class Manners {
-    /** The lowest. A server may have thousands of sockets. */
-    private static final int DESCRIPTORS_SEARCHED = 1024;
-
     private Manners() {}
 
     /** Whether it has a handler for the signal. */
@@ -42,14 +36,11 @@ public final class Manners {
 
     /** From {@code status}, since {@code stat} leaves out the real-time signals. */
     private static long mask(int pid, String name) {
-        return Counters.of(Path.of("/proc/" + pid), "status")
-                .text()
-                .lines()
-                .filter(line -> line.startsWith(name))
-                .mapToLong(line ->
-                        Long.parseUnsignedLong(line.substring(name.length()).strip(), 16))
-                .findFirst()
-                .orElse(0);
+        return status(pid).mask(name);
+    }
+
+    private static Counters status(int pid) {
+        return Counters.of(Path.of("/proc/" + pid), "status");
     }
 
     public static boolean isShell(int pid) {
@@ -63,12 +54,14 @@ public final class Manners {
         return link(pid, "fd/" + descriptor).filter(name -> !name.matches("/dev/(?!shm/).*"));
     }
 
-    /** The {@linkplain #stream streams} that it has open for reading, each with a descriptor. */
-    public static Map<String, Integer> inputs(int pid) {
+    /**
+     * The {@linkplain #stream streams} that it has open for reading, each with a descriptor.
+     *
+     * @param searched how many of the lowest descriptors are looked at. Even listing them all would take as long as the process likes.
+     */
+    public static Map<String, Integer> inputs(int pid, int searched) {
         Map<String, Integer> inputs = new HashMap<>();
-        Stream.of(requireNonNullElse(new File("/proc/" + pid + "/fd").list(), new String[0]))
-                .limit(DESCRIPTORS_SEARCHED)
-                .map(Integer::valueOf)
+        IntStream.range(0, (int) Math.min(searched, status(pid).get("FDSize:")))
                 .filter(descriptor -> isReadable(pid, descriptor))
                 .forEach(descriptor -> stream(pid, descriptor).ifPresent(name -> inputs.putIfAbsent(name, descriptor)));
         return inputs;

@@ -1,5 +1,6 @@
 package lamplighter.runner.run;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -36,8 +37,8 @@ public final class DiskWork {
                 try {
                     T result = work.run();
                     thread.execute(() -> done.accept(result));
-                } catch (IOException | RuntimeException e) {
-                    thread.execute(() -> failed.accept(String.valueOf(e.getMessage())));
+                } catch (IOException | RuntimeException | StackOverflowError | OutOfMemoryError e) {
+                    thread.execute(() -> failed.accept(requireNonNullElse(e.getMessage(), e.toString())));
                 }
             });
         } catch (RejectedExecutionException | OutOfMemoryError noThread) {
