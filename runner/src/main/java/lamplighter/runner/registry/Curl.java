@@ -12,7 +12,7 @@ import lamplighter.runner.tools.Tool;
 
 /**
  * Makes one request for an endpoint, with its certificates. So TLS and every byte are in a process whose share of the machine can be set,
- * and not in the guard. curl follows redirects, and sends no login along to another server.
+ * and not in the guard. Each redirect is judged here before it is followed: no login goes to another server, and only what a digest protects may leave TLS.
  *
  * @param work a folder for small files
  */
@@ -23,6 +23,9 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
     static final int TLS_FAILED = 35;
     static final int CANNOT_RESUME = 33;
     private static final int CANNOT_WRITE = 23;
+
+    private static final int REDIRECTED = 47;
+    private static final int MOST_REDIRECTS = 10;
 
     private static final Duration MOST_TIME = Duration.ofHours(1);
 
@@ -35,7 +38,7 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
             no-buffer
             globoff
             location
-            max-redirs = 10
+            max-redirs = 0
             connect-timeout = %d
             user-agent = lamplighter
             dump-header = "-"
@@ -44,6 +47,10 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
     record Option(String name, String value) {
         static Option header(String name, String value) {
             return new Option("header", name + ": " + value);
+        }
+
+        private boolean isLogin() {
+            return name.equals("data-raw") || value.startsWith("Authorization:");
         }
 
         /** A registry chooses some values, and must not add an option or a header by one. */
@@ -55,17 +62,42 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
         }
     }
 
-    Reply request(Endpoint endpoint, String url, List<Option> own, Path body, Tool.Watch watch) throws IOException {
+    /** @param hasDigest whether the caller checks the body against a digest that it already has */
+    Reply request(Endpoint endpoint, String url, boolean hasDigest, List<Option> own, Path body, Tool.Watch watch)
+            throws IOException {
+        Address first = Address.of(url);
+        Address to = first;
+        for (int redirects = 0; redirects <= MOST_REDIRECTS; redirects++) {
+            if (to.isOnLoopback() && !endpoint.isOnLoopback()) {
+                throw new IOException("its registry sends the box to the box's own loopback");
+            }
+            if (!to.hasTls() && !to.isOnLoopback() && !hasDigest) {
+                throw new IOException("its registry sends a tag's lookup or a login to an address without TLS");
+            }
+            boolean isHome = to.hasSameServerAs(first);
+            Reply reply = requestOnce(
+                    endpoint,
+                    to,
+                    own.stream().filter(option -> isHome || !option.isLogin()).toList(),
+                    body,
+                    watch);
+            if (reply.exit() != REDIRECTED) {
+                return isHome ? reply : reply.from(to);
+            }
+            to = Address.of(reply.redirect());
+        }
+        throw new IOException("its registry redirects more than " + MOST_REDIRECTS + " times");
+    }
+
+    private Reply requestOnce(Endpoint endpoint, Address to, List<Option> own, Path body, Tool.Watch watch)
+            throws IOException {
         var options = new ArrayList<>(own);
-        options.add(new Option("url", url));
+        options.add(new Option("url", to.url()));
         options.add(new Option("output", body.toString()));
-        options.add(new Option(
-                "write-out", "\\n" + Reply.LAST_LINE + "%{exitcode} %{response_code} %{num_redirects} %{errormsg}"));
-        // A registry may send its layers from a plain server, since their digests protect them.
-        options.add(new Option("proto", "=https,http"));
-        if (endpoint.isOnLoopback()) {
+        options.add(new Option("write-out", Reply.WRITE_OUT));
+        if (to.isOnLoopback()) {
             options.add(new Option("insecure", ""));
-            options.add(new Option("noproxy", endpoint.host().replaceFirst(":.*", "")));
+            options.add(new Option("noproxy", to.server().replaceFirst(":.*", "")));
         }
         options.addAll(certificates(endpoint.host()));
         var input = new StringBuilder(USUAL);
@@ -73,9 +105,6 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
             input.append(option.line()).append('\n');
         }
         String output = new String(tool.runWhateverItsStatus(COMMAND, input.toString(), MOST_TIME, watch), UTF_8);
-        if (!output.contains(Reply.LAST_LINE)) {
-            throw new IOException("curl made no request; it must be of version 7.75 or later");
-        }
         Reply reply = Reply.parse(output);
         if (reply.exit() == CANNOT_WRITE) {
             throw new IOException("curl could not write: no space left on device");

@@ -12,7 +12,11 @@ record Endpoint(String host, String repository) {
 
     /** Such a registry needs no certificate. */
     boolean isOnLoopback() {
-        return host.matches("(localhost|127(\\.[0-9]+){3})(:[0-9]+)?");
+        return isLoopback(host);
+    }
+
+    static boolean isLoopback(String server) {
+        return server.matches("(localhost|127(\\.[0-9]+){3})(:[0-9]+)?");
     }
 
     String url(boolean hasTls, String path) {

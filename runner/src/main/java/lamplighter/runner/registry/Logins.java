@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import lamplighter.runner.registry.Curl.Option;
 import lamplighter.runner.tools.Tool;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a registry that asks who is there: with the box's password, or with a token from the service that the registry names. */
 record Logins(Credentials credentials, Curl curl) {
@@ -23,18 +24,38 @@ record Logins(Credentials credentials, Curl curl) {
     Optional<String> answer(Endpoint endpoint, String challenge, Duration patience, Tool.Watch watch)
             throws IOException {
         Credentials.Login login = credentials.of(endpoint).orElse(null);
-        if (!challenge.regionMatches(true, 0, "Bearer", 0, "Bearer".length())) {
+        if (!wantsToken(challenge)) {
             return login instanceof Credentials.Password(String basic)
                     ? Optional.of("Basic " + basic)
                     : Optional.empty();
         }
+        return Optional.of(
+                token(endpoint, challenge, "repository:" + endpoint.repository() + ":pull", login, patience, watch));
+    }
+
+    /** The same for a server to which the registry has redirected. That must not choose where the password goes, so it gets none. */
+    Optional<String> answerStranger(Endpoint endpoint, String challenge, Duration patience, Tool.Watch watch)
+            throws IOException {
+        return wantsToken(challenge)
+                ? Optional.of(token(endpoint, challenge, parameter(challenge, "scope"), null, patience, watch))
+                : Optional.empty();
+    }
+
+    private static boolean wantsToken(String challenge) {
+        return challenge.regionMatches(true, 0, "Bearer", 0, "Bearer".length());
+    }
+
+    private String token(
+            Endpoint endpoint,
+            String challenge,
+            String scope,
+            Credentials.@Nullable Login login,
+            Duration patience,
+            Tool.Watch watch)
+            throws IOException {
         String realm = parameter(challenge, "realm");
-        if (!realm.startsWith("https://") && !(realm.startsWith("http://") && endpoint.isOnLoopback())) {
-            throw new IOException("its registry asks for a login at an address without TLS");
-        }
         String service = parameter(challenge, "service");
-        String query = "scope=" + encoded("repository:" + endpoint.repository() + ":pull")
-                + (service.isEmpty() ? "" : "&service=" + encoded(service));
+        String query = "scope=" + encoded(scope) + (service.isEmpty() ? "" : "&service=" + encoded(service));
         var options = new ArrayList<Option>();
         String url = realm + (realm.contains("?") ? "&" : "?") + query;
         switch (login) {
@@ -49,7 +70,7 @@ record Logins(Credentials credentials, Curl curl) {
         }
         Path body = Files.createTempFile(curl.work(), "", ".json");
         var transfer = Transfer.ofDocument(body, patience);
-        Reply reply = curl.request(endpoint, url, options, body, transfer.watch(watch));
+        Reply reply = curl.request(endpoint, url, false, options, body, transfer.watch(watch));
         if (!reply.isWhole()) {
             throw new Refusal("its registry's login", reply, body);
         }
@@ -59,7 +80,7 @@ record Logins(Credentials credentials, Curl curl) {
         if (token.isEmpty() || token.length() > MOST_TOKEN_CHARS) {
             throw new IOException("its registry's login gave no usable token");
         }
-        return Optional.of("Bearer " + token);
+        return "Bearer " + token;
     }
 
     private static String parameter(String challenge, String name) {

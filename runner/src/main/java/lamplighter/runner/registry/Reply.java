@@ -2,7 +2,7 @@ package lamplighter.runner.registry;
 
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
-import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
@@ -10,6 +10,9 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one request ended.
@@ -18,15 +21,32 @@ import java.util.Optional;
  * @param headers by their names in lower case
  * @param exit curl's, which is not 0 if the connection failed, even in the midst of a good reply
  * @param complaint curl's words
+ * @param redirect the address to which it redirects, or empty
+ * @param stranger where it came from, if a redirect led to another server
  */
-record Reply(int status, Map<String, String> headers, boolean wasRedirected, int exit, String complaint) {
-    /** Starts the line that ends the output. No header can, for its spaces. */
-    static final String LAST_LINE = "curl ended with ";
+record Reply(
+        int status,
+        Map<String, String> headers,
+        int exit,
+        String complaint,
+        String redirect,
+        @Nullable Address stranger) {
+    /** What curl is to print after the heads. */
+    static final String WRITE_OUT = "\\ncurl ended with %{exitcode} %{response_code} %{redirect_url}\\n%{errormsg}";
 
-    /** @param output the heads of the replies, and then {@link #LAST_LINE} with the exit status, the status, the number of redirects and any complaint */
-    static Reply parse(String output) {
+    /** No header can begin so, for its spaces. */
+    private static final String END = "\ncurl ended with ";
+
+    private static final Pattern ENDING = Pattern.compile("(?s)([0-9]{1,3}) ([0-9]{1,3}) ([^\n]*)\n(.*)");
+
+    /** @param output the heads of the replies, and then {@link #WRITE_OUT} */
+    static Reply parse(String output) throws IOException {
+        int end = output.lastIndexOf(END);
+        Matcher words = ENDING.matcher(end < 0 ? "" : output.substring(end + END.length()));
+        if (!words.matches()) {
+            throw new IOException("curl did not say how its request ended; it must be of version 7.75 or later");
+        }
         var headers = new HashMap<String, String>();
-        int end = output.lastIndexOf(LAST_LINE);
         for (String line : output.substring(0, end).lines().toList()) {
             String[] parts = line.split(":", 2);
             if (line.startsWith("HTTP/")) {
@@ -35,13 +55,21 @@ record Reply(int status, Map<String, String> headers, boolean wasRedirected, int
                 headers.putIfAbsent(parts[0].toLowerCase(Locale.ROOT), parts[1].strip());
             }
         }
-        var words = Splitter.on(' ').limit(4).splitToList(output.substring(end + LAST_LINE.length()));
         return new Reply(
-                Integer.parseInt(words.get(1)),
+                Integer.parseInt(words.group(2)),
                 headers,
-                !words.get(2).equals("0"),
-                Integer.parseInt(words.get(0)),
-                words.get(3).strip());
+                Integer.parseInt(words.group(1)),
+                words.group(4).strip(),
+                words.group(3),
+                null);
+    }
+
+    Reply from(Address other) {
+        return new Reply(status, headers, exit, complaint, redirect, other);
+    }
+
+    String challenge() {
+        return headers.getOrDefault("www-authenticate", "");
     }
 
     boolean isWhole() {

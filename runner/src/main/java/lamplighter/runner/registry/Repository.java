@@ -159,21 +159,54 @@ public final class Repository {
 
     private Reply requestLoggedIn(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch)
             throws IOException {
-        Reply reply = request(endpoint, path, transfer, watch);
-        // Another server must not choose where the registry's password goes.
-        if (reply.status() != UNAUTHORIZED || reply.wasRedirected()) {
-            return reply;
+        String remembered = known.logins.get(endpoint);
+        Reply reply = request(endpoint, path, remembered, transfer, watch);
+        if (remembered != null && refusesLogin(reply)) {
+            known.logins.remove(endpoint, remembered);
+            if (reply.status() != UNAUTHORIZED) { // Only a request with no login is sure to be told how to log in.
+                reply = request(endpoint, path, null, transfer, watch);
+            }
         }
-        Optional<String> login =
-                logins.answer(endpoint, reply.headers().getOrDefault("www-authenticate", ""), patience, watch);
-        if (login.isEmpty()) {
-            return reply;
+        if (reply.status() == UNAUTHORIZED && reply.stranger() == null) {
+            String login =
+                    logins.answer(endpoint, reply.challenge(), patience, watch).orElse(null);
+            if (login != null) {
+                known.logins.put(endpoint, login);
+                reply = request(endpoint, path, login, transfer, watch);
+            }
         }
-        known.logins.put(endpoint, login.get());
-        return request(endpoint, path, transfer, watch);
+        Address stranger = reply.stranger();
+        if (reply.status() == UNAUTHORIZED && stranger != null && (stranger.hasTls() || stranger.isOnLoopback())) {
+            Optional<String> token = logins.answerStranger(endpoint, reply.challenge(), patience, watch);
+            if (token.isPresent()) {
+                return requestAt(endpoint, stranger.url(), path, token.get(), transfer, watch);
+            }
+        }
+        return reply;
     }
 
-    private Reply request(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch) throws IOException {
+    /** Registries answer an outdated login with 400, 401, 403 or 404. */
+    private static boolean refusesLogin(Reply reply) {
+        return reply.stranger() == null
+                && reply.status() / 100 == 4
+                && reply.status() != NOTHING_LEFT
+                && reply.status() != TOO_MANY_REQUESTS;
+    }
+
+    private Reply request(Endpoint endpoint, String path, @Nullable String login, Transfer transfer, Tool.Watch watch)
+            throws IOException {
+        boolean hasTls = !known.plain.containsKey(endpoint.host());
+        Reply reply = requestAt(endpoint, endpoint.url(hasTls, path), path, login, transfer, watch);
+        if (reply.exit() == Curl.TLS_FAILED && hasTls && endpoint.isOnLoopback() && reply.stranger() == null) {
+            known.plain.put(endpoint.host(), true);
+            return request(endpoint, path, login, transfer, watch);
+        }
+        return reply;
+    }
+
+    private Reply requestAt(
+            Endpoint endpoint, String url, String path, @Nullable String login, Transfer transfer, Tool.Watch watch)
+            throws IOException {
         var options = new ArrayList<Option>();
         if (transfer.resumes) {
             options.add(new Option("continue-at", "-"));
@@ -182,18 +215,13 @@ public final class Repository {
             Files.deleteIfExists(transfer.file);
             options.add(Option.header("Accept", MANIFEST_TYPES));
         }
-        String login = known.logins.get(endpoint);
         if (login != null) {
             options.add(Option.header("Authorization", login));
         }
-        boolean hasTls = !known.plain.containsKey(endpoint.host());
-        Reply reply = curl.request(endpoint, endpoint.url(hasTls, path), options, transfer.file, transfer.watch(watch));
-        if (reply.exit() == Curl.TLS_FAILED && hasTls && endpoint.isOnLoopback()) {
-            known.plain.put(endpoint.host(), true);
-            return request(endpoint, path, transfer, watch);
-        }
+        boolean hasDigest = path.contains("/sha256:");
+        Reply reply = curl.request(endpoint, url, hasDigest, options, transfer.file, transfer.watch(watch));
         if (reply.exit() == Curl.CANNOT_RESUME && Files.deleteIfExists(transfer.file)) {
-            return request(endpoint, path, transfer, watch);
+            return requestAt(endpoint, url, path, login, transfer, watch);
         }
         return reply;
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,57 @@ class RegistrySettingsTest {
         obtain(fetcher, registry.ref("shop", "app"), WANTED);
 
         assertThat(other.requests).hasSize(2);
+    }
+
+    @Test
+    void aRenewedPasswordIsUsedThoughTheOldOneGets403() throws IOException {
+        for (String password : List.of("b2xk", BASIC)) {
+            logins("\"%s\": {\"auth\": \"%s\"}".formatted(registry.host(), password));
+            registry.handler = request -> {
+                if (request.header("authorization").equals("Basic " + password)) {
+                    request.serve();
+                } else {
+                    request.reply(request.header("authorization").isEmpty() ? 401 : 403, "");
+                }
+            };
+
+            assertThat(fetcher.lookUp(registry.ref("shop", "app")).digest()).hasSize(64);
+        }
+    }
+
+    @Test
+    void neitherATagNorALoginIsFollowedOutOfTls() {
+        FakeRegistry.Handler away =
+                request -> request.reply(307, "", "Location: http://registry.invalid" + request.path());
+        registry.handler = away;
+        assertThatThrownBy(() -> fetcher.lookUp(registry.ref("shop", "app"))).hasMessageContaining("without TLS");
+
+        demandToken("t");
+        other.handler = away;
+        assertThatThrownBy(() -> fetcher.lookUp(registry.ref("shop", "app"))).hasMessageContaining("without TLS");
+    }
+
+    @Test
+    void aServerBehindAGatewayGetsATokenOfItsOwnAndNoPassword() throws IOException {
+        logins("\"%s\": {\"auth\": \"%s\"}".formatted(registry.host(), BASIC));
+        registry.handler = request -> request.reply(307, "", "Location: http://" + other.host() + request.path());
+        other.handler = request -> {
+            if (request.path().equals("/token?scope=theirs")) {
+                request.reply(200, "{\"token\":\"t\"}");
+            } else if (request.header("authorization").equals("Bearer t")) {
+                request.serve();
+            } else {
+                request.reply(
+                        401,
+                        "",
+                        "WWW-Authenticate: Bearer realm=\"http://" + other.host() + "/token\",scope=\"theirs\"");
+            }
+        };
+
+        obtain(fetcher, registry.ref("shop", "app"), WANTED);
+
+        assertThat(other.requests)
+                .noneMatch(request -> request.header("authorization").contains(BASIC));
     }
 
     @Test
