@@ -350,7 +350,65 @@ class RouterIT {
         routers.removeFirst().close();
         assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
                 .isInstanceOf(SocketTimeoutException.class);
-        sh("nft delete table ip lamplighter-forwarding");
+        sh("nft flush ruleset");
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+        sh("echo 1 >/proc/sys/net/ipv4/ip_forward");
+        connect(stranger, DATABASE, MILLIS);
+    }
+
+    @Test
+    void aLinkThatComesLaterCarriesOnlyTheContainersPackets() throws IOException {
+        Container shop = container(router());
+        var stranger = new Container(neighbour("vpn", "203.0.113.1", "203.0.113.2"), null);
+        var server = new InetSocketAddress("203.0.113.2", 5432);
+        keep(stranger.network().inside(ServerSocketChannel::open)).bind(server);
+
+        connect(shop, server, MILLIS);
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+        assertThatThrownBy(() -> connect(new Container(world, null), server, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+    }
+
+    @Test
+    void nothingIsRoutedBetweenTwoBridges() throws IOException {
+        var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);
+        for (List<String> link : List.of(List.of("lan", "203.0.113.1"), List.of("out", Machine.OWN))) {
+            sh(
+                    "ip link add br-$1 up type bridge; ip address flush dev $1; ip link set $1 master br-$1;"
+                            + " ip address add $2/24 dev br-$1",
+                    link.toArray());
+            open.add(() -> sh("ip link delete br-$1", link.getFirst()));
+        }
+
+        connect(container(router()), DATABASE, MILLIS);
+
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+    }
+
+    /** As Docker does, if it starts after the box. */
+    @Test
+    void whoeverTurnsForwardingOnLaterGetsIt() throws IOException {
+        var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);
+        router();
+
+        sh("echo 1 >/proc/sys/net/ipv4/ip_forward");
+
+        connect(stranger, DATABASE, MILLIS);
+        routers.removeFirst().close();
+        connect(stranger, DATABASE, MILLIS);
+    }
+
+    @Test
+    void linksThatForwardedBeforeStillDo() throws IOException {
+        var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);
+        sh("cd /proc/sys/net/ipv4/conf; echo 1 >lan/forwarding; echo 1 >out/forwarding");
+
+        router();
+        connect(stranger, DATABASE, MILLIS);
+        routers.removeFirst().close();
         connect(stranger, DATABASE, MILLIS);
     }
 
@@ -366,7 +424,7 @@ class RouterIT {
 
         assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
                 .isInstanceOf(SocketTimeoutException.class);
-        await().atMost(PATIENCE).until(() -> sh("nft list tables").contains("lamplighter-forwarding"));
+        await().atMost(PATIENCE).until(() -> sh("nft list tables").contains("lamplighter-barrier"));
         routers.removeFirst().close();
         assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
                 .isInstanceOf(SocketTimeoutException.class);

@@ -1,17 +1,12 @@
 package lamplighter.runner.network;
 
-import static java.lang.System.Logger.Level.INFO;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import lamplighter.runner.linux.Nftables;
 import lamplighter.runner.tools.Tool;
 import org.jspecify.annotations.Nullable;
@@ -21,88 +16,45 @@ import org.jspecify.annotations.Nullable;
  * table does not override that. So each box has two rules there. They open nothing by themselves, since its {@link Firewall} drops too.
  */
 final class Forwarding {
-    private static final System.Logger LOG = System.getLogger(Forwarding.class.getName());
-    private static final Path SETTINGS = Path.of("/proc/sys/net/ipv4");
     private static final Duration TOOL_TIME = Duration.ofSeconds(60);
     private static final Pattern OWN_RULE =
             Pattern.compile("(?m)^-A FORWARD (-[io]) " + Subnet.LINK_PREFIX + "([0-9]{1,4}) -j ACCEPT$");
 
-    private static final String BARRIER = "table ip lamplighter-forwarding";
+    /** 0.7.0 left this table where it turned {@code ip_forward} on. It stays until a reboot, since others may now rely on that setting. */
+    private static final String OLD_BARRIER = "table ip lamplighter-forwarding";
 
     private final Nftables nftables;
-    private final String ownBarrier;
+    private final Barrier barrier;
+    private final String ownCopy;
 
     /** As nftables last listed it. */
-    private @Nullable String barrier;
+    private @Nullable String oldBarrier;
 
     /** @param direction {@code -i} or {@code -o} */
     record Rule(String direction, Subnet subnet) {}
 
     Forwarding(Nftables nftables, Subnet subnet) {
         this.nftables = nftables;
-        ownBarrier = "table ip " + subnet.name() + "-forwarding";
+        barrier = new Barrier(nftables, subnet);
+        ownCopy = "table ip " + subnet.name() + "-forwarding";
     }
 
-    /**
-     * Forwarding stays on, since others may come to rely on it. So does a table that keeps the machine from becoming a router between the
-     * networks that it has now. A reload of the firewall flushes that table, so the guard owns a copy, and puts the original back.
-     */
     void keepOn() throws IOException {
-        Path all = SETTINGS.resolve("ip_forward");
-        boolean isOff = isOff(all);
-        if (isOff) {
-            raiseBarrier();
-        }
-        if (nftables.run("list tables ip").lines().anyMatch(BARRIER::equals)) {
-            copyBarrier();
-        } else if (barrier != null) {
-            nftables.run(barrier);
-        }
-        if (isOff) {
-            Files.writeString(all, "1");
-            LOG.log(INFO, "turned net.ipv4.ip_forward on, for the containers");
+        barrier.keepUp();
+        if (nftables.run("list tables ip").lines().anyMatch(OLD_BARRIER::equals)) {
+            copyOldBarrier();
+        } else if (oldBarrier != null) {
+            nftables.run(oldBarrier);
         }
     }
 
-    private void copyBarrier() throws IOException {
-        String listed = nftables.run("list " + BARRIER);
-        if (!listed.equals(barrier)) {
-            nftables.run((barrier == null ? "" : "delete " + ownBarrier + "\n")
-                    + listed.replace(BARRIER + " {", ownBarrier + " { flags owner;"));
-            barrier = listed;
-        }
-    }
-
-    private void raiseBarrier() throws IOException {
-        List<String> closed = new ArrayList<>();
-        try (Stream<Path> links = Files.list(SETTINGS.resolve("conf"))) {
-            for (Path link : links.toList()) {
-                String name = link.getFileName().toString();
-                if (!name.matches("all|default|lo|" + Subnet.LINK_PREFIX + "[0-9]+")
-                        && isOff(link.resolve("forwarding"))) {
-                    closed.add(name);
-                }
-            }
-        }
-        if (!closed.isEmpty()) {
-            // A bridge's frames can pass this hook too, and need no forwarding.
-            nftables.run("""
-                    table ip lamplighter-forwarding
-                    delete table ip lamplighter-forwarding
-                    table ip lamplighter-forwarding {
-                      chain forward {
-                        type filter hook forward priority filter
-                        meta iifkind "bridge" meta oifkind "bridge" accept
-                        iifname { %1$s } oifname { %1$s } drop
-                      }
-                    }
-                    """.formatted(closed.stream().collect(joining("\", \"", "\"", "\""))));
-        }
-    }
-
-    private static boolean isOff(Path setting) throws IOException {
-        try (var value = Files.newInputStream(setting)) {
-            return value.read() == '0';
+    /** A reload of the firewall flushes that table, so the guard owns a copy, and puts the original back. */
+    private void copyOldBarrier() throws IOException {
+        String listed = nftables.run("list " + OLD_BARRIER);
+        if (!listed.equals(oldBarrier)) {
+            nftables.run((oldBarrier == null ? "" : "delete " + ownCopy + "\n")
+                    + listed.replace(OLD_BARRIER + " {", ownCopy + " { flags owner;"));
+            oldBarrier = listed;
         }
     }
 

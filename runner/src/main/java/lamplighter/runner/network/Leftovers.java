@@ -11,8 +11,8 @@ import lamplighter.runner.linux.Nftables;
 import lamplighter.runner.sockets.Redials;
 
 /**
- * Clears what ended guards have left in the machine's network: a link that the kernel has yet to remove, then tracked connections and
- * rules of iptables. A {@link Subnet} is whoever's owns the table of its name, so boxes need no other lock, and a dead one holds none.
+ * Clears what ended guards have left in the machine's network: a link that the kernel has yet to remove, then tracked connections, rules of iptables
+ * and the {@link Barrier}. A {@link Subnet} is whoever's owns the table of its name, so boxes need no other lock, and a dead one holds none.
  */
 final class Leftovers {
     private static final Pattern TABLE = Pattern.compile("(?m)^table netdev " + Subnet.LINK_PREFIX + "([0-9]{1,4})");
@@ -44,6 +44,16 @@ final class Leftovers {
     }
 
     static void clear(Redials redials) throws IOException {
+        try {
+            clearSubnets(redials);
+        } finally {
+            try (var nftables = new Nftables()) {
+                Barrier.removeIfUnused(nftables);
+            }
+        }
+    }
+
+    private static void clearSubnets(Redials redials) throws IOException {
         try (var nftables = new Nftables()) {
             Set<Subnet> named = new HashSet<>();
             Forwarding.rules().forEach(rule -> named.add(rule.subnet()));
