@@ -16,6 +16,7 @@ import lamplighter.protocol.kernel.Events;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.ClusterBucket;
+import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.move.MovingBucket;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
     private final ProtocolThread thread = new ProtocolThread("protocol");
     private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final BucketAddress firstAddress;
     private final HttpBucket store;
     private final Context wholeBucket;
     private final Context context;
@@ -48,6 +50,7 @@ public final class Node implements AutoCloseable {
             opened.add(http);
             return http;
         };
+        firstAddress = config.bucket();
         store = connect.apply(config);
         Bucket bucket = store;
         UnaryOperator<Bucket> meter = UnaryOperator.identity();
@@ -66,8 +69,12 @@ public final class Node implements AutoCloseable {
                         () -> opened.stream().mapToInt(HttpBucket::callsWaiting).sum());
         buckets = new OpenBuckets(config, connect.andThen(meter), thread);
         cluster = new MovingBucket(wholeBucket.on(new ClusterBucket(bucket)), buckets, this::moved);
-        context = wholeBucket.on(
-                new VolumeBuckets(cluster, buckets, config.bucket().endpoint()));
+        context = wholeBucket.on(new VolumeBuckets(cluster, buckets, this::address));
+    }
+
+    /** Where the cluster is, or is moving to. For the protocol thread. */
+    public BucketAddress address() {
+        return cluster.destination().orElse(firstAddress);
     }
 
     public Buckets buckets() {

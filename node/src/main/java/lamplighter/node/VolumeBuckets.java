@@ -1,6 +1,7 @@
 package lamplighter.node;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * A node's bucket, in which a volume's key that begins with another bucket's URL names an object there. So whatever paces, watches or ends
  * a command's calls does the same for its calls to a {@code volume-bucket}.
  *
- * @param endpoint the node's own, which serves every such bucket
+ * @param cluster where the cluster is now. Its store serves every such bucket.
  */
-record VolumeBuckets(Bucket own, Buckets others, @Nullable String endpoint) implements Bucket {
+record VolumeBuckets(Bucket own, Buckets others, Supplier<BucketAddress> cluster) implements Bucket {
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         String url = urlIn(key);
@@ -60,7 +61,10 @@ record VolumeBuckets(Bucket own, Buckets others, @Nullable String endpoint) impl
     }
 
     private Bucket bucketAt(String url) {
-        return url.isEmpty() ? own : others.open(new BucketAddress(url.substring(0, url.length() - 1), endpoint));
+        return url.isEmpty()
+                ? own
+                : others.open(new BucketAddress(
+                        url.substring(0, url.length() - 1), cluster.get().endpoint()));
     }
 
     private static ListResult.Page under(String url, ListResult.Page page) {

@@ -3,6 +3,8 @@ package lamplighter.operator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +23,6 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
-import lamplighter.protocol.state.catalog.Range;
 import lamplighter.volume.Tombstone;
 import lamplighter.volume.VolumeStore;
 
@@ -40,11 +41,17 @@ public final class DeletedVolumes {
     private static final int APPS_AT_ONCE = 4;
 
     /**
-     * @param ids how the ids of the volumes begin
+     * @param ids the volume's id and a slash. A note of 0.7.0 may have only the app's part of the id.
      * @param buckets where they may be, besides the cluster's own
      * @param floor the roster's. After a restore or a recovery, an app may be missing for another reason.
+     * @param isOfOrphan whether the volume is to go though its app may live. A release that does not know this keeps the volume.
      */
-    record Note(AppId app, String ids, List<String> buckets, long floor) {}
+    record Note(
+            AppId app,
+            String ids,
+            List<String> buckets,
+            long floor,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isOfOrphan) {}
 
     private record Stored(String key, Duration age) {
         boolean isOld() {
@@ -61,7 +68,8 @@ public final class DeletedVolumes {
         this.context = context;
     }
 
-    /** Before each attempt to drop the state of an app that is being deleted. An owner that makes a volume meanwhile defeats that attempt. */
+    /** Before each attempt to drop the state of an app that is being deleted. An owner that makes a volume meanwhile defeats that attempt.
+     * Any other volume with the app's id stays as an orphan, and so does one whose record is lost. */
     static CompletableFuture<Void> note(Session session, AppRow app, int slot) {
         // The roster first, so that the floor is no later than the state.
         return session.roster()
@@ -72,30 +80,29 @@ public final class DeletedVolumes {
                                 : session.slots().stateOf(app.id(), stored.get().binding()))
                         .thenCompose(state -> {
                             AppVolume volume = state.versions().volume();
-                            if (volume == null && !state.hasLoss()) {
-                                return Futures.done();
-                            }
-                            // A volume that was lost, and replaced, may lie in an earlier bucket.
-                            List<String> buckets = Stream.concat(
-                                            Stream.ofNullable(volume == null ? null : volume.bucket()),
-                                            roster.settings().volumeBuckets().stream())
-                                    .distinct()
-                                    .toList();
-                            return write(
-                                    session.context(),
-                                    notesOf(app.id()) + app.version(),
-                                    new Note(app.id(), AppVolume.idPrefix(app.id()), buckets, roster.floor()));
+                            return volume == null
+                                    ? Futures.done()
+                                    : note(session, app.id(), volume, roster.floor(), app.version(), false);
                         }));
     }
 
     /** For one volume that has no app. */
     public static CompletableFuture<Void> note(Session session, StoredVolumes.Listed orphan, long floor) {
-        AppVolume volume = orphan.volume();
-        List<String> buckets = Stream.ofNullable(volume.bucket()).toList();
+        return note(session, orphan.app(), orphan.volume(), floor, floor, true);
+    }
+
+    /** @param occasion tells it from an earlier note of the volume, which a restore has made void */
+    private static CompletableFuture<Void> note(
+            Session session, AppId app, AppVolume volume, long floor, long occasion, boolean isOrphan) {
         return write(
                 session.context(),
-                NOTES + volume.id() + "-" + floor,
-                new Note(orphan.app(), volume.id() + "/", buckets, floor));
+                NOTES + volume.id() + (isOrphan ? "-orphan-" : "-") + occasion,
+                new Note(
+                        app,
+                        volume.id() + "/",
+                        Stream.ofNullable(volume.bucket()).toList(),
+                        floor,
+                        isOrphan));
     }
 
     private static CompletableFuture<Void> write(Context context, String key, Note note) {
@@ -213,25 +220,19 @@ public final class DeletedVolumes {
     }
 
     private static CompletableFuture<Verdict> verdictOn(Session session, Note note) {
-        return livingApps(session)
-                .thenCompose(apps -> session.roster().thenApply(roster -> {
-                    AppRow app = apps.get(note.app());
-                    if (roster.floor() != note.floor()) {
-                        return Verdict.KEEP;
+        return VolumeRecords.read(session)
+                .thenCompose(records -> {
+                    AppRow app = records.app(note.app());
+                    if (app == null || app.isDeleting()) {
+                        return completedFuture(app == null ? Verdict.DELETE : Verdict.WAIT);
                     }
-                    return app == null ? Verdict.DELETE : app.isDeleting() ? Verdict.WAIT : Verdict.KEEP;
-                }));
-    }
-
-    /** By id, since a restore may have given an app another name. It reads the whole catalog. */
-    public static CompletableFuture<Map<AppId, AppRow>> livingApps(Session session) {
-        return session.catalogs()
-                .read(List.of(Range.NAMES))
-                .thenApply(catalog -> catalog.rows()
-                        .filter(AppRow.class::isInstance)
-                        .map(AppRow.class::cast)
-                        .filter(app -> !app.isGone())
-                        .collect(Collectors.toMap(AppRow::id, app -> app, (one, _) -> one)));
+                    return (note.isOfOrphan()
+                                    ? records.mayName(app.id(), note.ids().replace("/", ""))
+                                    : completedFuture(true))
+                            .thenApply(isNamed -> isNamed ? Verdict.KEEP : Verdict.DELETE);
+                })
+                .thenCompose(verdict ->
+                        session.roster().thenApply(roster -> roster.floor() == note.floor() ? verdict : Verdict.KEEP));
     }
 
     private static String notesOf(AppId app) {

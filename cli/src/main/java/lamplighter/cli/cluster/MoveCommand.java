@@ -4,14 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.URI;
 import java.time.Clock;
-import java.util.List;
 import java.util.Objects;
 import lamplighter.cli.common.Words;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
-import lamplighter.operator.OperatorException;
-import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.move.ClusterMove;
 import lamplighter.operator.move.Transfer;
 import lamplighter.protocol.state.move.BucketAddress;
@@ -58,18 +55,13 @@ final class MoveCommand extends FoundingCommand {
             throw wrongUsage(to + " lies among the cluster's own objects; choose another prefix");
         }
 
-        var move = await(context -> completedFuture(
-                new ClusterMove(node().wholeBucket().sentBy(context.sender()), node().buckets(), address, progress())));
+        var move = await(context -> completedFuture(new ClusterMove(
+                node().wholeBucket().sentBy(context.sender()),
+                node().buckets(),
+                source.bucket(),
+                address,
+                progress())));
         if (!await(_ -> move.hasBegun())) {
-            List<String> volumeBuckets =
-                    await(ClusterSettings::show).roster().settings().volumeBuckets();
-            if (!volumeBuckets.isEmpty()
-                    && (to.service() != location().service()
-                            || !Objects.equals(target.endpoint(), source.endpoint()))) {
-                throw OperatorException.conflict(
-                        "nothing was moved: the volumes in %s could not be reached from another store. Use 'lamplighter backup' and 'lamplighter restore'"
-                                .formatted(String.join(" and ", volumeBuckets)));
-            }
             try (var examiner = new Node(Role.CLI, "move", target, Clock.systemUTC())) {
                 prepare(examiner, to);
             }

@@ -98,8 +98,12 @@ public final class RestoreCommand extends RecoveringCommand {
                                 : "; boxes need these keys for its secrets: " + Words.some(result.keys()))
                         + (result.orphans() == 0
                                 ? ""
-                                : "; %s of apps that it lacks stay in the bucket: see 'lamplighter volumes orphans'"
-                                        .formatted(Words.count(result.orphans(), "volume"))));
+                                : "; %s that it has no record of stay in the bucket: see 'lamplighter volumes orphans'"
+                                        .formatted(Words.count(result.orphans(), "volume")))
+                        + (result.leftBuckets().isEmpty()
+                                ? ""
+                                : "; its volumes are now in this cluster's own bucket, and those in %s were left alone"
+                                        .formatted(Words.some(result.leftBuckets()))));
         return 0;
     }
 

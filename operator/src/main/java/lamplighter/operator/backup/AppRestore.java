@@ -40,7 +40,6 @@ import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
 import lamplighter.protocol.state.catalog.Range;
-import lamplighter.protocol.state.roster.Roster;
 import lamplighter.volume.Retention;
 import org.jspecify.annotations.Nullable;
 
@@ -135,10 +134,9 @@ public final class AppRestore {
                                         .thenCompose(_ -> addHostnames(session, changes, row.ref())))));
     }
 
-    /** A copy of another fleet's app would have its id and its secrets, and run beside it. */
+    /** A copy of another fleet's app would have its id and its secrets, and run beside it. That this cluster knows the id proves nothing, since an import gives ids. */
     private CompletableFuture<?> check(Session session, boolean sourceIsGone) {
-        return session.catalog(List.of(Range.ofName(saved.name()))).thenAccept(catalog -> {
-            Roster roster = session.rosters().roster();
+        return session.roster().thenAccept(roster -> {
             backup.checkFits(roster);
             FormatCheck.require(roster, Format.V4, "restore --app");
             Meanwhile.checkNotRecovered(
@@ -146,9 +144,8 @@ public final class AppRestore {
             boolean isOurs = requireNonNull(session.rosters().head())
                             .cluster()
                             .equals(backup.fleet().cluster())
-                    || catalog.named(saved.name()).stream()
-                            .anyMatch(
-                                    row -> row instanceof AppRow app && app.id().equals(saved.id()));
+                    || roster.settings().restoredFrom().stream()
+                            .anyMatch(id -> id.equals(backup.fleet().cluster()));
             if (!isOurs && !sourceIsGone && !roster.settings().rehearsal()) {
                 throw OperatorException.conflict(
                         "nothing was restored: the backup is of another cluster, where %s may still run. Add --source-is-gone if it does not"

@@ -44,6 +44,10 @@ final class OneFleet {
     private @Nullable BucketAddress rival;
 
     private @Nullable String rivalsId;
+    private boolean isInPlace;
+
+    /** Whether the check has had only the operator's word for the backup's fleet. */
+    private boolean isSourceLost;
 
     OneFleet(Manifest.Fleet backup, BucketAddress target, Buckets buckets, Purpose purpose) {
         this.backup = backup;
@@ -56,14 +60,27 @@ final class OneFleet {
         return purpose == Purpose.REHEARSAL;
     }
 
-    /** The backup's other buckets are at its own store. */
-    boolean isAtAnotherStore() {
-        return backup.origin() != null && !backup.origin().sharesItsStoreWith(target);
+    /**
+     * Whether the backup's volume buckets become this cluster's. They are at the backup's own store, and a fleet that was only halted may be
+     * recovered, and then needs its volumes as they were. Ask once {@link #check} has passed.
+     */
+    boolean inheritsVolumeBuckets() {
+        BucketAddress origin = backup.origin();
+        if (isRehearsal() || origin == null) {
+            return !isRehearsal();
+        }
+        return origin.sharesItsStoreWith(target)
+                && (isInPlace
+                        || (isSourceLost
+                                && backup.choices().settings().volumeBuckets().stream()
+                                        .noneMatch(origin::sharesItsNameWith)));
     }
 
     /** Comes before anything is touched, so that most refusals change nothing. */
     CompletableFuture<Void> check(Context context) {
-        return Session.once(context, this::findRival).thenCompose(_ -> stopRival(context, false));
+        return Session.once(context, this::findRival)
+                .thenCompose(_ -> stopRival(context, false))
+                .thenRun(() -> isSourceLost = rival == null);
     }
 
     /** Comes after every other refusal, since it halts the backup's fleet. */
@@ -80,7 +97,7 @@ final class OneFleet {
                 .thenCompose(_ -> Futures.object(here, Successor.KEY))
                 .thenAccept(successor -> {
                     RosterHead head = session.rosters().head();
-                    boolean isInPlace = target.equals(backup.origin())
+                    isInPlace = target.equals(backup.origin())
                             || (head != null
                                     && head.cluster().equals(backup.cluster())
                                     && !session.rosters().isCopy());

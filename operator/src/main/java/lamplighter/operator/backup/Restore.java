@@ -1,12 +1,14 @@
 package lamplighter.operator.backup;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.Progress;
 import lamplighter.operator.recovery.Rebuild;
@@ -38,13 +40,18 @@ public final class Restore implements Replacement {
      * @param at when the backup began
      * @param keys those that its apps need for their secrets
      * @param orphans how many volumes it has left without an app
+     * @param leftBuckets the backup's volume buckets that this cluster does not use
      */
-    public record Result(StoreTime at, Recovery.Result recovery, List<String> keys, int orphans) {}
+    public record Result(
+            StoreTime at, Recovery.Result recovery, List<String> keys, int orphans, List<String> leftBuckets) {}
 
     private final BackupReader backup;
     private final NeededKeys keys;
     private final @Nullable OneFleet oneFleet;
     private final boolean checksKeys;
+
+    /** The volumes that the restored apps name. */
+    private final Set<String> recorded = new HashSet<>();
 
     /** Once they have been restored. A second load must not replace them again, which would push out snapshots. */
     private @Nullable CompletableFuture<VolumesIn.Result> volumes;
@@ -87,7 +94,11 @@ public final class Restore implements Replacement {
                         backup.fleet().at(),
                         recovery,
                         keys.apps().keySet().stream().map(KeyId::toString).toList(),
-                        requireNonNull(volumes).join().orphans()));
+                        Sets.difference(requireNonNull(volumes).join().found(), recorded)
+                                .size(),
+                        mayUseItsVolumeBuckets()
+                                ? List.of()
+                                : backup.fleet().choices().settings().volumeBuckets()));
     }
 
     @Override
@@ -108,11 +119,16 @@ public final class Restore implements Replacement {
     @Override
     public RosterChoices choices() {
         RosterChoices saved = backup.fleet().choices();
-        return reachesItsVolumeBuckets() ? saved : saved.withoutVolumeBuckets();
+        return mayUseItsVolumeBuckets() ? saved : saved.withoutVolumeBuckets();
     }
 
-    private boolean reachesItsVolumeBuckets() {
-        return oneFleet == null || !(oneFleet.isRehearsal() || oneFleet.isAtAnotherStore());
+    private boolean mayUseItsVolumeBuckets() {
+        return oneFleet == null || oneFleet.inheritsVolumeBuckets();
+    }
+
+    @Override
+    public Optional<String> source() {
+        return Optional.ofNullable(backup.fleet().cluster());
     }
 
     @Override
@@ -132,9 +148,7 @@ public final class Restore implements Replacement {
                         .put(id, state));
         rebuild.stayAbove(fleet.highest());
         if (volumes == null) {
-            volumes = fleet.format() < Format.V4
-                    ? completedFuture(new VolumesIn.Result(Map.of(), 0))
-                    : new VolumesIn(backup, choices().settings(), rebuild).restore(app -> rows.app(app) != null);
+            volumes = new VolumesIn(backup, choices().settings(), rebuild).restore(app -> rows.app(app) != null);
         }
         return volumes.thenCompose(restored -> rebuild.eachSlot(
                         fleet.slots(),
@@ -158,6 +172,9 @@ public final class Restore implements Replacement {
             if (app != null) { // Otherwise it was deleted while the backup was made.
                 rows.place(app, slot, state.isDefined(), state.versions().status() == Versions.Status.AWAITED);
                 kept.put(id, state.isDefined() ? state.with(state.versions().withVolume(records.get(id))) : state);
+                if (state.isDefined() && records.containsKey(id)) {
+                    recorded.add(records.get(id).id());
+                }
                 if (state.hasLoss()) {
                     rebuild.noteLost(app.name(), slot);
                 } else if (state.awaitsOperator()) {

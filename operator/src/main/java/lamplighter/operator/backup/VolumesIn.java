@@ -2,9 +2,11 @@ package lamplighter.operator.backup;
 
 import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -33,9 +35,9 @@ final class VolumesIn {
 
     /**
      * @param records the one that each app is to have, if any
-     * @param orphans how many volumes are of apps that the backup lacks
+     * @param found the ids of the volumes that were in the buckets before
      */
-    record Result(Map<AppId, AppVolume> records, int orphans) {}
+    record Result(Map<AppId, AppVolume> records, Set<String> found) {}
 
     private final BackupReader backup;
     private final Settings settings;
@@ -43,7 +45,7 @@ final class VolumesIn {
     private final Session session;
     private final Download.Meter meter;
     private final Map<AppId, AppVolume> records = new HashMap<>();
-    private int orphans;
+    private final Set<String> found = new HashSet<>();
 
     /** @param settings the backup's, less the buckets that this fleet cannot or must not use */
     VolumesIn(BackupReader backup, Settings settings, Rebuild rebuild) {
@@ -69,9 +71,7 @@ final class VolumesIn {
                 .volumeBuckets();
         return StoredVolumes.list(session.context(), buckets, "")
                 .thenCompose(listed -> {
-                    orphans = (int) listed.stream()
-                            .filter(one -> !isRestored.test(one.app()))
-                            .count();
+                    listed.forEach(one -> found.add(one.volume().id()));
                     return Fanout.each(
                             Maps.filterKeys(StoredVolumes.latest(listed), isRestored::test)
                                     .entrySet(),
@@ -83,7 +83,7 @@ final class VolumesIn {
                         recorded.entrySet(),
                         AT_ONCE,
                         one -> restore(one.getKey(), one.getValue(), records.get(one.getKey()))))
-                .thenApply(_ -> new Result(records, orphans));
+                .thenApply(_ -> new Result(records, found));
     }
 
     private CompletableFuture<?> restore(AppId app, AppVolume recorded, @Nullable AppVolume present) {
@@ -104,7 +104,7 @@ final class VolumesIn {
                         ? CompletableFuture.<ReadResult>completedFuture(new ReadResult.Absent())
                         : new Heads(session, present).readWhole())
                 .thenCompose(read -> {
-                    View view = read instanceof ReadResult.Found(View found) ? found : null;
+                    View view = read instanceof ReadResult.Found(View whole) ? whole : null;
                     var heads = new Heads(session, present == null || view == null ? fresh : present);
                     return copy.get()
                             .upload(meter)

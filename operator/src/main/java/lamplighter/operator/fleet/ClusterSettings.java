@@ -13,6 +13,7 @@ import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.protocol.state.move.MoveInSight;
 import lamplighter.protocol.state.roster.Change;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -42,17 +43,51 @@ public final class ClusterSettings {
         return Session.once(
                 context,
                 session -> session.roster()
-                        .thenCompose(_ -> Meanwhile.of(session))
-                        .thenCompose(meanwhile -> session.amendChoices(conditions, roster -> {
-                            Settings wanted = consistent(change.apply(roster.settings()));
-                            if (wanted.equals(roster.settings())) {
-                                return Optional.empty();
-                            }
-                            meanwhile.checkNeverLeft(
-                                    settings -> change.apply(settings).equals(settings));
-                            return Optional.of(Change.setting(wanted));
-                        }))
+                        .thenCompose(first -> refuseVolumeBucketInAMove(session, first, change))
+                        .thenCompose(proposal -> Meanwhile.of(session)
+                                .thenCompose(meanwhile -> session.amendChoices(conditions, roster -> {
+                                    Settings wanted = consistent(change.apply(roster.settings()));
+                                    if (wanted.equals(roster.settings())) {
+                                        return Optional.empty();
+                                    }
+                                    if (addsVolumeBucket(roster, wanted)
+                                            && !proposal.equals(Optional.ofNullable(roster.proposedMove()))) {
+                                        throw moveInSight();
+                                    }
+                                    meanwhile.checkNeverLeft(
+                                            settings -> change.apply(settings).equals(settings));
+                                    return Optional.of(Change.setting(wanted));
+                                })))
                         .thenApply(_ -> session.rosters().roster().settings()));
+    }
+
+    /**
+     * A mover stores its proposal, names it in the roster, and then judges that roster's volume buckets. So a new one is written only over a
+     * roster whose last proposal was found to be void. Completes with that proposal.
+     */
+    private static CompletableFuture<Optional<String>> refuseVolumeBucketInAMove(
+            Session session, Roster roster, UnaryOperator<Settings> change) {
+        var isInSight = new CompletableFuture<Boolean>();
+        if (addsVolumeBucket(roster, change.apply(roster.settings()))) {
+            MoveInSight.since(session.context(), session.startedAt(), isInSight::complete);
+        } else {
+            isInSight.complete(false);
+        }
+        return isInSight.thenApply(yes -> {
+            if (yes) {
+                throw moveInSight();
+            }
+            return Optional.ofNullable(roster.proposedMove());
+        });
+    }
+
+    private static boolean addsVolumeBucket(Roster roster, Settings wanted) {
+        return !roster.settings().volumeBuckets().containsAll(wanted.volumeBuckets());
+    }
+
+    private static OperatorException moveInSight() {
+        return OperatorException.conflict(
+                "nothing was changed: volume-bucket cannot be set during 'lamplighter cluster move'; finish that first");
     }
 
     private static Settings consistent(Settings settings) {

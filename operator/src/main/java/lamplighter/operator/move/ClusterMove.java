@@ -35,11 +35,13 @@ public final class ClusterMove {
     private final Context source;
     private final Context cluster;
     private final Context target;
+    private final BucketAddress sourceAddress;
     private final BucketAddress to;
     private final Progress progress;
 
     /** @param whole on the whole of the source */
-    public ClusterMove(Context whole, Buckets buckets, BucketAddress to, Progress progress) {
+    public ClusterMove(Context whole, Buckets buckets, BucketAddress from, BucketAddress to, Progress progress) {
+        sourceAddress = from;
         this.whole = whole;
         source = whole.on(new ClusterBucket(whole.bucket()));
         var quiet = new Context(whole.scheduler(), source.bucket(), whole.random(), (_, _) -> {});
@@ -55,7 +57,13 @@ public final class ClusterMove {
                 .thenCompose(_ -> Session.once(source, from -> Proposal.begunIn(from.context(), to)))
                 .thenCompose(begun -> begun.isPresent()
                         ? CompletableFuture.completedFuture(true)
-                        : Session.once(cluster, Session::roster).thenApply(_ -> false));
+                        : Session.once(cluster, Session::roster).thenApply(roster -> {
+                            Proposal.objectionTo(roster.settings().volumeBuckets(), sourceAddress, to)
+                                    .ifPresent(why -> {
+                                        throw OperatorException.conflict("nothing was moved: " + why);
+                                    });
+                            return false;
+                        }));
     }
 
     public CompletableFuture<Result> run() {
@@ -109,7 +117,7 @@ public final class ClusterMove {
     }
 
     private CompletableFuture<Result> run(Session fleet, Context from, Context into) {
-        return new Proposal(fleet, whole, from, into, to, progress)
+        return new Proposal(fleet, whole, from, into, sourceAddress, to, progress)
                 .begin()
                 // An emptied target has no roster, and the ending says what to do then. The source must still be
                 // frozen.

@@ -54,12 +54,21 @@ final class Proposal {
     private final Context whole;
     private final Context source;
     private final Context target;
+    private final BucketAddress from;
     private final BucketMove proposed;
     private final Answers answers;
     private StoreTime sourceNow = new StoreTime(0);
 
     /** @param whole on the whole of the source */
-    Proposal(Session fleet, Context whole, Context source, Context target, BucketAddress to, Progress progress) {
+    Proposal(
+            Session fleet,
+            Context whole,
+            Context source,
+            Context target,
+            BucketAddress from,
+            BucketAddress to,
+            Progress progress) {
+        this.from = from;
         this.fleet = fleet;
         this.whole = whole;
         this.source = source;
@@ -135,8 +144,29 @@ final class Proposal {
                                 .thenCompose(lead -> decide(proposal, BucketMove.Stage.BEGUN, lead)));
     }
 
+    /** The volumes in these buckets stay where they are, so the cluster must reach them afterwards, and nobody may take them for its leftovers. */
+    static Optional<String> objectionTo(List<String> volumeBuckets, BucketAddress from, BucketAddress to) {
+        boolean leavesTheBucket = !from.sharesItsNameWith(to.bucket());
+        return volumeBuckets.stream()
+                .filter(bucket -> !from.sharesItsStoreWith(to)
+                        || from.holds(bucket)
+                        || (leavesTheBucket && from.sharesItsNameWith(bucket)))
+                .findFirst()
+                .map(bucket -> "the volumes in %s %s. Use 'lamplighter backup' and 'lamplighter restore'"
+                        .formatted(
+                                bucket,
+                                from.sharesItsStoreWith(to)
+                                        ? "would be left behind in the old bucket"
+                                        : "could not be reached from another store"));
+    }
+
     /** A move carries none, and the old bucket is emptied afterwards. One that is being imported may have no head yet. */
     private CompletableFuture<Optional<String>> objectionToVolumes() {
+        Optional<String> toBuckets =
+                objectionTo(fleet.rosters().roster().settings().volumeBuckets(), from, proposed.to());
+        if (toBuckets.isPresent()) {
+            return completedFuture(toBuckets);
+        }
         return (fleet.rosters().roster().format() < Format.V4
                         ? completedFuture(List.of())
                         : StoredVolumes.list(source, List.of(), ""))

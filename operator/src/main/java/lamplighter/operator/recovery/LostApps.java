@@ -184,7 +184,10 @@ public final class LostApps {
         Roster roster = session.rosters().roster();
         Versions versions = given.isDefined() ? given.versions() : Versions.AWAITED;
         AppVolume recorded = versions.volume();
-        AppVolume usable = recorded != null && roster.settings().rehearsal()
+        // A volume in a bucket that is not this cluster's is another fleet's.
+        AppVolume usable = recorded != null
+                        && recorded.bucket() != null
+                        && !roster.settings().volumeBuckets().contains(recorded.bucket())
                 ? new AppVolume(recorded.id(), null, recorded.mark())
                 : recorded;
         return StoredVolumes.takeBackLatest(session.context(), roster, app.id())

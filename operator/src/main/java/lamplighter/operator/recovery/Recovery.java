@@ -189,10 +189,15 @@ public final class Recovery {
     }
 
     private RosterChoices chosen() {
-        return replacement
+        RosterChoices next = replacement
                 .map(backup -> backup.choices().replacing(choices))
                 .orElse(choices)
                 .withRehearsal(isRehearsal || choices.settings().rehearsal());
+        return replacement
+                .flatMap(Replacement::source)
+                .filter(source -> format >= Format.V5 && !source.equals(cluster))
+                .map(next::withAncestor)
+                .orElse(next);
     }
 
     private CompletableFuture<Rebuild> rebuild(long earlierAttempt, int attemptsLeft) {

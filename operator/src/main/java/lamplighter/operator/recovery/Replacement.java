@@ -19,6 +19,9 @@ public interface Replacement {
 
     RosterChoices choices();
 
+    /** The id of the cluster that it is from, if it says. */
+    Optional<String> source();
+
     /** The bucket format that what it loads may need. */
     int format();
 

@@ -8,10 +8,11 @@ import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.operator.StoredVolumes;
+import lamplighter.operator.VolumeRecords;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.volume.VolumeId;
 
-/** The volumes that no app has, as when a restored backup lacks their apps. They may be a customer's only copy, so only an operator deletes one. */
+/** The volumes that no app's record names, as when a restored backup lacks their apps. They may be a customer's only copy, so only an operator deletes one. */
 public final class Orphans {
     private Orphans() {}
 
@@ -37,14 +38,11 @@ public final class Orphans {
                                 "there is no orphaned volume %s; see 'lamplighter volumes orphans'".formatted(id))));
     }
 
-    /** The catalog is read last, since an app comes before its volume. */
     private static CompletableFuture<List<StoredVolumes.Listed>> among(Session session, String ids) {
         return session.roster()
                 .thenCompose(roster ->
                         StoredVolumes.list(session.context(), roster.settings().volumeBuckets(), ids))
-                .thenCompose(volumes -> DeletedVolumes.livingApps(session)
-                        .thenApply(apps -> volumes.stream()
-                                .filter(volume -> !apps.containsKey(volume.app()))
-                                .toList()));
+                .thenCompose(
+                        volumes -> VolumeRecords.read(session).thenCompose(records -> records.orphansAmong(volumes)));
     }
 }

@@ -81,6 +81,7 @@ class WhatAMoveLeavesAloneTest {
         var late = new ClusterMove(
                         slow.context().on(new PrefixedBucket(slow, SECOND + "/")),
                         address -> open(address.bucket()),
+                        new BucketAddress(SECOND, null),
                         new BucketAddress(THIRD, null),
                         Progress.NONE)
                 .run();
@@ -106,6 +107,7 @@ class WhatAMoveLeavesAloneTest {
         world.await(new ClusterMove(
                         context.on(open(from)).sentBy(sender),
                         address -> open(address.bucket()),
+                        new BucketAddress(from, null),
                         new BucketAddress(to, null),
                         Progress.NONE)
                 .run());

@@ -218,6 +218,30 @@ class DeletionTest extends WithVolumes {
         assertThatThrownBy(() -> replace("c.example", "repeated")).hasMessageContaining("cluster move");
     }
 
+    @Test
+    void aMoveRefusesAVolumeBucketThatItWouldLeaveOrLose() {
+        deleteAllAndStop();
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://older")));
+        assertThatThrownBy(
+                        () -> world.await(move(cluster.context, new BucketAddress("s3://new", "http://127.0.0.1:1"))))
+                .hasMessageContaining("s3://older could not be reached");
+
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://old/big")));
+        assertThatThrownBy(() -> world.await(move(cluster.context)))
+                .hasMessageContaining("s3://old/big would be left behind");
+    }
+
+    @Test
+    void noVolumeBucketIsSetOnceAMoverHasLookedForThem() {
+        var proposal = new BucketMove(
+                "m", new BucketAddress("s3://new", null), BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0, List.of());
+        world.store(BucketMove.KEY, Json.encode(proposal));
+
+        assertThatThrownBy(() -> world.await(
+                        ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data"))))
+                .hasMessageContaining("cluster move");
+    }
+
     private void deleteAllAndStop() {
         List.of(SHOP, BLOG).forEach(app -> world.await(cluster.changes.deleteApp(app)));
         List.of("a", "b").forEach(cluster::shutDown);
@@ -225,10 +249,15 @@ class DeletionTest extends WithVolumes {
     }
 
     private static CompletableFuture<?> move(Context context) {
+        return move(context, new BucketAddress("s3://new", null));
+    }
+
+    private static CompletableFuture<?> move(Context context, BucketAddress to) {
         return new ClusterMove(
                         context,
                         _ -> new PrefixedBucket(context.bucket(), "new/"),
-                        new BucketAddress("s3://new", null),
+                        new BucketAddress("s3://old", null),
+                        to,
                         Progress.NONE)
                 .run();
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param rehearsal whether the cluster is a restored copy whose apps may reach nothing. No command changes it.
  * @param volumeBucket where new volumes go, or null for the cluster's own bucket
  * @param volumeBuckets every bucket that has been the {@code volumeBucket}, and so may hold volumes
+ * @param restoredFrom the ids of the clusters that this one descends from by restores, the latest last. No command but a restore changes it.
  */
 public record Settings(
         long leaseMillis,
@@ -55,9 +57,10 @@ public record Settings(
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean rehearsal,
         @Format4 @Nullable String volumeBucket,
 
-        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> volumeBuckets) {
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> volumeBuckets,
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> restoredFrom) {
     public static final Settings DEFAULT =
-            new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false, null, List.of());
+            new Settings(0, 3000, true, false, 0, false, 0, false, 0, null, false, null, List.of(), List.of());
 
     /** Part of the bucket's format, so that it holds for every backup and copy, however old. */
     public static final Duration LONGEST_RIDE = Duration.ofHours(24);
@@ -68,6 +71,7 @@ public record Settings(
     public static final Duration LONGEST_WITNESS_LEASE = Duration.ofSeconds(10);
     private static final long SHORTEST_WITNESS_LEASE_MILLIS = 500;
 
+    private static final int MOST_ANCESTORS = 8;
     static final int MOST_BUDGET = 1_000_000;
 
     public Settings {
@@ -123,6 +127,14 @@ public record Settings(
             next.volumeBucket = null;
             next.volumeBuckets = List.of();
         });
+    }
+
+    /** Beyond a few, the oldest are forgotten. */
+    public Settings withAncestor(String cluster) {
+        List<String> all = Stream.concat(restoredFrom.stream(), Stream.of(cluster))
+                .distinct()
+                .toList();
+        return with(next -> next.restoredFrom = all.subList(Math.max(0, all.size() - MOST_ANCESTORS), all.size()));
     }
 
     public Settings withRehearsal(boolean value) {
@@ -195,6 +207,7 @@ public record Settings(
         private boolean rehearsal = rehearsal();
         private @Nullable String volumeBucket = volumeBucket();
         private List<String> volumeBuckets = volumeBuckets();
+        private List<String> restoredFrom = restoredFrom();
 
         Settings build() {
             return new Settings(
@@ -210,7 +223,8 @@ public record Settings(
                     secretKey,
                     rehearsal,
                     volumeBucket,
-                    volumeBuckets);
+                    volumeBuckets,
+                    restoredFrom);
         }
     }
 }

@@ -11,6 +11,20 @@ public record BucketAddress(String bucket, @Nullable String endpoint) {
                 && Objects.equals(endpoint, other.endpoint);
     }
 
+    /** Whether that URL is in the same bucket of the store, under any prefix. */
+    public boolean sharesItsNameWith(String url) {
+        return withoutPrefix(url).equals(withoutPrefix(bucket));
+    }
+
+    /** Whether that URL is this bucket, or lies under its prefix. */
+    public boolean holds(String url) {
+        return (url + "/").startsWith(bucket + "/");
+    }
+
+    private static String withoutPrefix(String url) {
+        return url.replaceFirst("(://[^/]*)/.*", "$1");
+    }
+
     public String flags() {
         return "--bucket " + bucket + (endpoint == null ? "" : " --endpoint " + endpoint);
     }

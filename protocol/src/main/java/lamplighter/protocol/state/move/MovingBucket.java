@@ -77,6 +77,12 @@ public final class MovingBucket implements Bucket {
         this.moved = moved;
     }
 
+    /** Where the last move that this node has followed goes, even if it is not over. */
+    public Optional<BucketAddress> destination() {
+        return Optional.ofNullable(route)
+                .map(taken -> taken.target().destination().orElse(taken.move().to()));
+    }
+
     /** For a command, which follows only a move that it has seen happen. A restore to the old address must not hit the fleet. */
     public void refuseOldAddress() {
         mayArriveLate = false;

@@ -34,6 +34,10 @@ public record RosterChoices(long epoch, Settings settings, SortedSet<String> dra
         return new RosterChoices(epoch, key == null ? next : next.withSecretKey(key), drained, classes);
     }
 
+    public RosterChoices withAncestor(String cluster) {
+        return new RosterChoices(epoch, settings.withAncestor(cluster), drained, classes);
+    }
+
     public RosterChoices withoutVolumeBuckets() {
         return new RosterChoices(epoch, settings.withoutVolumeBuckets(), drained, classes);
     }

@@ -127,6 +127,7 @@ public final class Operator {
             return new ClusterMove(
                             command.wholeContextOf(command.process()),
                             command.bucketsOf(command.process()),
+                            new BucketAddress(from, null),
                             target,
                             Progress.NONE)
                     .run()
