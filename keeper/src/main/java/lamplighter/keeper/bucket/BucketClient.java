@@ -11,12 +11,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Clock;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Events;
 import lamplighter.protocol.kernel.bucket.Bucket;
@@ -35,17 +36,23 @@ import lamplighter.volume.VolumeId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client for all of a box's volumes. Heads have a thread and connections of their own, and are sent at once: a save never waits
- * behind a transfer, and leaves right after its look at the lease. Everything else takes turns in a {@link TransferQueue}.
+ * One client for all of a box's volumes. Heads have a thread and connections of their own, so a save never waits behind an object.
+ * A small head is sent at once. Everything else takes turns in a {@link TransferQueue}: one for large heads, one for uploads, and one for the rest.
  */
 public final class BucketClient implements Buckets, AutoCloseable {
     /** At 30 ms for each, objects of 1 MiB could then fill a link of 8 Gbit/s. */
     private static final int TRANSFERS_AT_ONCE = 32;
 
+    /** A little more than one volume sends at once, so that a stalled call can be sent again. A slow link is found out before more are under way. */
+    private static final int FIRST_UPLOADS = 10;
+
+    private static final int FIRST_DOWNLOADS = 20;
+    private static final int SMALL_HEAD_BYTES = 256 << 10;
+
     /** One native arena in chunks of 1 MiB, which are given back as they empty. Without it each byte is zeroed and copied twice more. */
     private static final ByteBufAllocator BUFFERS = new PooledByteBufAllocator(true, 0, 1, 8192, 7, 0, 0, false);
 
-    private record Lane(EventLoop loop, Bucket bucket) {
+    private record Lane(EventLoop loop, HttpBucket bucket) {
         Lane(EventLoop loop, StoreConfig config) {
             this(loop, new HttpBucket(config, "lamplighter/keeper", Clock.systemUTC(), loop, loop, BUFFERS));
         }
@@ -56,16 +63,26 @@ public final class BucketClient implements Buckets, AutoCloseable {
     private final EventLoopGroup threads =
             new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("bucket", true), NioIoHandler.newFactory());
     private final SecureRandom random = new SecureRandom();
-    private final TransferQueue queue = new TransferQueue(TRANSFERS_AT_ONCE);
+    private final TransferQueue largeHeads = newQueue(FIRST_UPLOADS, Lanes::heads, true);
+    private final TransferQueue uploads = newQueue(FIRST_UPLOADS, Lanes::transfers, true);
+    private final TransferQueue downloads = newQueue(FIRST_DOWNLOADS, Lanes::transfers, false);
     private final EventLoop headsLoop = threads.next();
     private final EventLoop transfersLoop = threads.next();
-    private final Map<BucketAddress, Lanes> lanes = new HashMap<>();
+    private final Map<BucketAddress, Lanes> lanes = new ConcurrentHashMap<>();
     private final Events events;
     private StoreConfig own;
 
     public BucketClient(StoreConfig own, Events events) {
         this.own = own;
         this.events = events;
+    }
+
+    private TransferQueue newQueue(int first, Function<Lanes, Lane> lane, boolean upwards) {
+        return new TransferQueue(new Window(
+                first,
+                TRANSFERS_AT_ONCE,
+                () -> lanes.values().stream()
+                        .anyMatch(each -> lane.apply(each).bucket().isLinkFull(upwards))));
     }
 
     /** The volume gets a fair share of the transfers. */
@@ -107,25 +124,53 @@ public final class BucketClient implements Buckets, AutoCloseable {
 
         @Override
         public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-            call("get", key, (bucket, done) -> bucket.get(key, known, done), reply, reply::accept);
+            call(queueFor(key), "get", key, (bucket, done) -> bucket.get(key, known, done), reply, reply::accept);
         }
 
         @Override
         public void put(Write write, Consumer<PutResult> reply) {
-            call("put", write.key(), (bucket, done) -> bucket.put(write, done), reply, reply::accept);
+            TransferQueue queue = !VolumeId.isHeadKey(write.key())
+                    ? uploads
+                    : write.body().length > SMALL_HEAD_BYTES ? largeHeads : null;
+            // A volume's heads share one key, and none may pass for a copy of another.
+            call(
+                    queue,
+                    "put " + write.replaces(),
+                    write.key(),
+                    (bucket, done) -> bucket.put(write, done),
+                    reply,
+                    reply::accept);
         }
 
         @Override
         public void list(String prefix, @Nullable String from, Consumer<ListResult> reply) {
-            call("list " + from, prefix, (bucket, done) -> bucket.list(prefix, from, done), reply, reply::accept);
+            call(
+                    queueFor(prefix),
+                    "list " + from,
+                    prefix,
+                    (bucket, done) -> bucket.list(prefix, from, done),
+                    reply,
+                    reply::accept);
         }
 
         @Override
         public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
-            call("delete", key, (bucket, done) -> bucket.delete(key, version, done), reply, reply::accept);
+            call(
+                    queueFor(key),
+                    "delete",
+                    key,
+                    (bucket, done) -> bucket.delete(key, version, done),
+                    reply,
+                    reply::accept);
         }
 
+        private @Nullable TransferQueue queueFor(String key) {
+            return VolumeId.isHeadKey(key) ? null : downloads;
+        }
+
+        /** @param queue null if it is to be sent at once */
         private <R> void call(
+                @Nullable TransferQueue queue,
                 String verb,
                 String key,
                 BiConsumer<Bucket, Consumer<R>> send,
@@ -138,15 +183,15 @@ public final class BucketClient implements Buckets, AutoCloseable {
                 reply.accept(result);
             });
             try {
-                if (VolumeId.isHeadKey(key)) {
-                    heads.loop().execute(() -> send.accept(heads.bucket(), answer));
+                Lane lane = VolumeId.isHeadKey(key) ? heads : transfers;
+                if (queue == null) {
+                    lane.loop().execute(() -> send.accept(lane.bucket(), answer));
                 } else {
-                    transfers
-                            .loop()
+                    lane.loop()
                             .execute(() -> queue.<R>add(
                                     this,
                                     verb + " " + key,
-                                    done -> send.accept(transfers.bucket(), done),
+                                    done -> send.accept(lane.bucket(), done),
                                     answer,
                                     why -> replies.execute(() -> unsent.accept(why))));
                 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.kernel.bucket.Failure;
 
 /**
- * Bounds the requests in flight for all volumes together, and gives each free place to the volume that has waited longest for one.
+ * Keeps the requests in flight for all volumes together within a {@link Window}, and gives each free place to the volume that has waited longest for one.
  * A volume bounds its own calls, so the queue holds a few dozen for each.
  *
  * <p>To its caller, a request that waits here looks stalled, and is sent again. So only one copy of a call may wait, and it is
@@ -30,10 +30,10 @@ final class TransferQueue {
     /** For each volume, the unanswered call of which several copies are in flight. */
     private final Map<Object, String> doubled = new HashMap<>();
 
-    private int free;
+    private final Window window;
 
-    TransferQueue(int atOnce) {
-        free = atOnce;
+    TransferQueue(Window window) {
+        this.window = window;
     }
 
     /**
@@ -45,7 +45,6 @@ final class TransferQueue {
     <R> void add(
             Object volume, String subject, Consumer<Consumer<R>> send, Consumer<R> reply, Consumer<Failure> unsent) {
         Consumer<R> done = result -> {
-            free++;
             int left = inFlight.remove(new Call(volume, subject), 1) - 1;
             if (left < 2 || !(result instanceof Failure)) {
                 doubled.remove(volume, subject);
@@ -53,6 +52,7 @@ final class TransferQueue {
             reply.accept(result);
             if (!(result instanceof Failure)) {
                 dropCopy(volume, subject);
+                window.answered(inFlight.size(), !volumes.isEmpty());
             }
             sendMore();
         };
@@ -75,7 +75,7 @@ final class TransferQueue {
     }
 
     private void sendMore() {
-        while (free > 0 && !volumes.isEmpty()) {
+        while (window.admits(inFlight.size()) && !volumes.isEmpty()) {
             var first = volumes.pollFirstEntry();
             var next = first.getValue().pollFirstEntry();
             if (!first.getValue().isEmpty()) {
@@ -90,7 +90,6 @@ final class TransferQueue {
                 && !doubled.computeIfAbsent(call.volume(), _ -> call.subject()).equals(call.subject())) {
             copy.unsent().accept(NEEDLESS);
         } else {
-            free--;
             inFlight.add(call);
             copy.send().run();
         }

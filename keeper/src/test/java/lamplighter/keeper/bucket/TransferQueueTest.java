@@ -12,7 +12,7 @@ import lamplighter.protocol.kernel.bucket.Failure;
 import org.junit.jupiter.api.Test;
 
 class TransferQueueTest {
-    private TransferQueue queue = new TransferQueue(2);
+    private TransferQueue queue = new TransferQueue(new Window(2, 2, () -> false));
     private final List<String> sent = new ArrayList<>();
     private final Deque<Consumer<DeleteResult>> inFlight = new ArrayDeque<>();
     private final List<String> unsent = new ArrayList<>();
@@ -49,7 +49,7 @@ class TransferQueueTest {
 
     @Test
     void whenAllAreLateOnlyOneOfAVolumesCallsIsSentAgainUntilItIsAnswered() {
-        queue = new TransferQueue(32);
+        queue = new TransferQueue(new Window(32, 32, () -> false));
         List.of("a1", "a2", "a1", "a2", "a1").forEach(subject -> add("a", subject));
         List.of("b1", "b1").forEach(subject -> add("b", subject));
         assertThat(sent).containsExactly("a1", "a2", "a1", "a1", "b1", "b1");
@@ -59,6 +59,29 @@ class TransferQueueTest {
         add("a", "a2");
 
         assertThat(sent).endsWith("a2");
+    }
+
+    @Test
+    void fewerAreSentAtOnceWhileTheLinkIsFullAndMoreAfterwards() {
+        boolean[] isFull = {true};
+        queue = new TransferQueue(new Window(8, 32, () -> isFull[0]));
+        for (int i = 0; i < 200; i++) {
+            add("a", "a" + i);
+        }
+        assertThat(inFlight).hasSize(8);
+
+        answer(10);
+        assertThat(inFlight).hasSize(2);
+
+        isFull[0] = false;
+        answer(40);
+        assertThat(inFlight).hasSize(32);
+    }
+
+    private void answer(int count) {
+        for (int i = 0; i < count; i++) {
+            inFlight.remove().accept(new DeleteResult.Deleted());
+        }
     }
 
     private void add(String volume, String subject) {

@@ -11,13 +11,13 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.ProgressivePromise;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.Failure.Kind;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * its caller would take its own success for a defeat (rule 2).
  */
 final class Caller {
-    /** Just inside the 10 s that {@link lamplighter.protocol.kernel.bucket.Bucket} promises. */
+    /** Just inside the 10 s that {@link lamplighter.protocol.kernel.bucket.Bucket} promises. See {@link Transfers} for large calls. */
     static final Duration TIMEOUT = Duration.ofMillis(9500);
 
     /** Credentials are renewed only when they are asked for. */
@@ -41,6 +41,7 @@ final class Caller {
     private final Clock clock;
     private final Connections connections;
     private final Copies copies;
+    private final Transfers transfers;
     private final RenewedCredentials renewed;
     private final Lookup<Credentials> credentials;
     private @Nullable String urgentKey;
@@ -52,6 +53,7 @@ final class Caller {
 
         address = config.address();
         copies = new Copies(loop);
+        transfers = new Transfers(loop);
         connections = new Connections(loop, config, InetAddress::getAllByName, buffers);
         renewed = new RenewedCredentials(config.api()::credentials, clock);
         credentials = new Lookup<>(loop, CREDENTIALS_FRESH, renewed::resolve);
@@ -73,6 +75,10 @@ final class Caller {
         return connections.callsWaiting();
     }
 
+    boolean isLinkFull(boolean upwards) {
+        return transfers.isLinkFull(upwards);
+    }
+
     /** Exactly one of the two is called, on the loop. */
     void call(Request request, Consumer<Reply> answered, Consumer<Failure> failed) {
         call(request, TIMEOUT, answered, failed);
@@ -80,11 +86,15 @@ final class Caller {
 
     /** @param timeLeft what an earlier request of the same call has left of {@link #TIMEOUT} */
     void call(Request request, Duration timeLeft, Consumer<Reply> answered, Consumer<Failure> failed) {
+        String subject = request.method() + " " + request.key() + request.query();
+        if (transfers.isMoving(subject)) {
+            failed.accept(new Failure(Kind.UNAVAILABLE, address + ": an earlier copy of the call is still moving"));
+            return;
+        }
         Future<Credentials> identity = credentials.get();
-        Promise<Reply> reply = loop.newPromise();
-        Future<?> timeout = loop.schedule(() -> timeOut(reply), timeLeft.toMillis(), MILLISECONDS);
+        ProgressivePromise<Reply> reply = loop.newProgressivePromise();
+        transfers.watch(subject, request.body().length > 0, timeLeft, reply);
         var _ = reply.addListener(_ -> {
-            timeout.cancel(false);
             if (!reply.isSuccess()) {
                 failed.accept(describe(reply.cause()));
                 return;
@@ -95,7 +105,7 @@ final class Caller {
             }
             answered.accept(reply.getNow());
         });
-        copies.add(request.method() + " " + request.key() + request.query(), reply);
+        copies.add(subject, reply);
 
         var _ = identity.addListener(_ -> {
             if (!identity.isSuccess()) {
@@ -114,10 +124,6 @@ final class Caller {
         } catch (RuntimeException e) {
             reply.tryFailure(e);
         }
-    }
-
-    private static void timeOut(Promise<Reply> reply) {
-        reply.tryFailure(new TimeoutException("no reply within " + TIMEOUT.toMillis() + " ms"));
     }
 
     private Failure describe(Throwable thrown) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.ProgressivePromise;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +27,12 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     /** A server that has lost its drives throttles everything, and a front that has lost its route rejects everything. */
     private static final int MOST_WITHOUT_VERDICT = 3;
 
+    /** A call moves in steps of this size. So a small one never does, and nor does a server that only drips. */
+    private static final int STEP_BYTES = 16 << 10;
+
+    /** The kernel doubles it. Left to itself it would take a whole body at once, and nobody could see that move. */
+    private static final int SEND_BUFFER_BYTES = 128 << 10;
+
     private final Channel channel;
     private final InetAddress address;
     private final Consumer<Connection> whenIdle;
@@ -36,6 +44,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
     private HttpMethod method = HttpMethod.GET;
     private @Nullable Promise<Reply> call;
+    private long movedBytes;
 
     /** @param whenUseless runs if it is closed because call after call got no verdict */
     Connection(Channel channel, InetAddress address, Consumer<Connection> whenIdle, Runnable whenUseless) {
@@ -49,6 +58,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     void send(FullHttpRequest request, Promise<Reply> reply) {
         call = reply;
         method = request.method();
+        movedBytes = 0;
+        if (request.content().readableBytes() > SEND_BUFFER_BYTES && channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+        }
         var _ = reply.addListener(_ -> {
             if (!reply.isSuccess()) {
                 close();
@@ -57,6 +70,15 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         var _ = channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
         if (!channel.isOpen()) {
             fail(new IOException("the connection had closed"));
+        }
+    }
+
+    /** The socket has taken or given that many bytes. */
+    void moved(long bytes) {
+        long steps = movedBytes / STEP_BYTES;
+        movedBytes += bytes;
+        if (movedBytes / STEP_BYTES > steps && call instanceof ProgressivePromise<Reply> watched) {
+            watched.tryProgress(movedBytes, -1);
         }
     }
 

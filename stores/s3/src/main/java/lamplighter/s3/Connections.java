@@ -289,6 +289,8 @@ final class Connections {
         Bootstrap one = bootstrap.clone().handler(new ChannelInitializer<SocketChannel>() {
             @Override
             protected void initChannel(SocketChannel channel) {
+                var connection = new Connection(channel, choice, Connections.this::keep, () -> avoid(choice));
+                channel.pipeline().addLast(new Odometer(connection::moved));
                 if (proxy != null) {
                     channel.pipeline().addLast(proxy.tunnel(new InetSocketAddress(choice, proxy.port())));
                 }
@@ -296,10 +298,7 @@ final class Connections {
                     handshakes.addTimed(channel.pipeline(), tls.newHandler(channel.alloc()));
                 }
                 channel.pipeline()
-                        .addLast(
-                                new HttpClientCodec(),
-                                new HttpObjectAggregator(MAX_REPLY_BYTES),
-                                new Connection(channel, choice, Connections.this::keep, () -> avoid(choice)));
+                        .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REPLY_BYTES), connection);
             }
         });
         // A proxy looks the store's name up itself.

@@ -168,6 +168,11 @@ public final class HttpBucket implements Bucket {
         return caller.callsWaiting();
     }
 
+    /** Whether the link has lately held a large body up, on its way to the store or from it. For the loop's thread. */
+    public boolean isLinkFull(boolean upwards) {
+        return caller.isLinkFull(upwards);
+    }
+
     public BucketAdmin admin() {
         return admin;
     }

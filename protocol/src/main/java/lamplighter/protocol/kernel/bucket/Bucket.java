@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The four calls of plain S3 that the protocol uses (rule 1). Keys are relative to the cluster's prefix.
  *
  * <p>Each call is one attempt: an implementation never retries. It may let a call wait for a connection, but not a beat. A call is made
- * on the protocol thread, and is answered there exactly once, later, within {@code 10 s} of running time.
+ * on the protocol thread, and is answered there exactly once, later, within {@code 10 s} of running time. For a large body, that counts from when
+ * the body last moved.
  */
 public interface Bucket {
     /** Reads an object; with a known tag, only if it has changed. */
