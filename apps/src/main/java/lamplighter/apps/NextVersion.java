@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.FolderPaths;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,12 @@ final class NextVersion {
                 && !Objects.equals(fallback.digest(), settled().digest());
     }
 
+    /** Whether that version has a folder which the app would lack if the bucket never heard that the version has served. */
+    boolean bringsFolders(Definition version) {
+        Definition without = trial == null ? given().fallback() : settled();
+        return without != null && !FolderPaths.areWithin(version.folders(), without.folders());
+    }
+
     private NextRun given() {
         return wanted(told) > wanted(stored) ? told : stored;
     }
@@ -81,7 +88,8 @@ final class NextVersion {
     boolean fallBackToAnotherImage(String cause) {
         Definition fallback = given().fallback();
         return fallback != null
-                && !Objects.equals(fallback.digest(), next().digest())
+                && !(Objects.equals(fallback.digest(), next().digest())
+                        && (fallback.digest() != null || fallback.image().equals(next().image())))
                 && fallBack(new Setback(next(), cause, false));
     }
 

@@ -145,16 +145,15 @@ final class Outcomes {
 
     /** The run has become ready, or has finished its job. */
     private void served(WatchedRun run) {
+        boolean bringsFolders = versions.bringsFolders(run.definition());
         tenure.served(run.definition());
         versions.served(run.definition()).ifPresent(setback -> tenure.failed(setback.failed(), setback.cause()));
         if (run.isOnTrial()) {
-            boolean bringsFolders =
-                    !versions.settled().folders().containsAll(run.definition().folders());
             app.redefine(new NextRun(run.definition(), null));
             endTrial(Optional.empty());
-            if (bringsFolders) {
-                app.volume.awaitVerdict(app::serveWaiting);
-            }
+        }
+        if (bringsFolders) {
+            app.volume.awaitVerdict(app::serveWaiting);
         }
     }
 
@@ -175,8 +174,10 @@ final class Outcomes {
         }
     }
 
+    /** A version that the box could not start is at fault only if a new folder may be why. */
     private boolean blamesItsVersion(WatchedRun run, AppRun.Exit exit) {
-        return !run.activity.hasBegun() && exit != AppRun.Exit.UNAVAILABLE && mayFallBackFrom(run.definition());
+        boolean mayBeAtFault = exit != AppRun.Exit.UNAVAILABLE || versions.bringsFolders(run.definition());
+        return !run.activity.hasBegun() && mayBeAtFault && mayFallBackFrom(run.definition());
     }
 
     /** A job that fails may have done half its work, so an older build is no remedy. It is only tried again. */

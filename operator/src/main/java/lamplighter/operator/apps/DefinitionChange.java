@@ -355,16 +355,19 @@ final class DefinitionChange {
         }
         long version = versions.latest() + 1;
         if (kind == Kind.ROLLBACK) {
-            return versions.current().backTo(version, targetIn(versions));
+            return versions.rolledBackTo(version, targetIn(versions));
         }
-        Definition next = versions.current().with(version, keys);
+        Definition next = versions.changedBy(version, keys)
+                .withFoldersProvisional(
+                        kind == Kind.SET && roster.format() >= Format.V5 && versions.leavesFoldersProvisional(keys));
         refusing(() -> DefinitionKeys.checkWhole(next));
         // An image that is named by its digest needs no registry, so no box is asked about it now.
         boolean isUnread = !isForItsBox()
                 && roster.format() >= Format.V4
-                && keys.containsKey("image")
                 && next.digest() != null
-                && !next.digest().equals(versions.current().digest());
+                && (!next.digest().equals(versions.current().digest())
+                        || !next.imageFolders().equals(versions.current().imageFolders())
+                        || !versions.current().takesFoldersFromImage());
         return isUnread ? next.withFoldersUnread() : next;
     }
 

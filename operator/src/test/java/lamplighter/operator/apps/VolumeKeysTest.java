@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import lamplighter.operator.Session;
 import lamplighter.operator.fleet.FormatRaise;
 import lamplighter.protocol.TestCluster;
@@ -16,12 +18,14 @@ import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.roster.Change;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which folders an app has, and how its volume is recorded. */
@@ -32,7 +36,7 @@ class VolumeKeysTest extends DefinedFleet {
 
     @Test
     void anAppGetsItsImagesFoldersAndLosesNoneToALaterImage() {
-        cluster.imageFolders = List.of("/data/", "data/uploads", "/proc/x");
+        cluster.imageFolders = List.of("/data/", "data/uploads");
         assertThat(deploy("image=shop").folders()).containsExactly("/data");
 
         cluster.tagged = "second";
@@ -93,14 +97,78 @@ class VolumeKeysTest extends DefinedFleet {
         assertThat(onBox(SHOP).folders()).containsExactly("/data");
     }
 
-    /** The version that was set may have served, on a box that died before it could say so. */
     @Test
-    void aFallbackHasTheFoldersOfTheVersionThatItStandsInFor() {
-        deploy("command=v1");
-        set("command=v2", "volume=/data");
+    void dotsInAnImagesFolderAreCleanedAway() {
+        cluster.imageFolders = List.of("/app/../data", "/logs/.", "/data-2", "/data/x");
+
+        assertThat(deploy("image=shop").folders()).containsExactly("/data", "/data-2", "/logs");
+    }
+
+    static List<List<String>> unfitFolders() {
+        return List.of(
+                List.of("/a".repeat(100_000)),
+                List.of("/data", "/proc/x"),
+                List.of("/data", "/app/.."),
+                List.of("/a,b"),
+                IntStream.range(0, 17).mapToObj(number -> "/" + number).toList());
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("unfitFolders")
+    void anImageWhoseFoldersCannotAllBeKeptIsRefused(List<String> folders) {
+        cluster.imageFolders = folders;
+
+        assertThatThrownBy(() -> deploy("image=shop")).hasMessageContaining("a VOLUME of its image cannot be kept");
+        assertThatThrownBy(() -> set("image=shop")).hasMessageContaining("a VOLUME of its image cannot be kept");
+        assertThat(deploy("image=shop", "volume=/data").folders()).containsExactly("/data");
+    }
+
+    @Test
+    void aFallbackHasItsOwnFoldersAndNoProvisionalOne() {
+        deploy("command=v1", "volume=/data", "volume-size=2GiB");
+        set("command=v2", "volume=/srv/data", "volume-size=1MiB");
+        set("env.A=1");
 
         assertThat(stored().fallback().command()).contains("v1");
         assertThat(stored().fallback().folders()).containsExactly("/data");
+        assertThat(stored().fallback().volumeBytes()).isEqualTo(2L << 30);
+    }
+
+    /** Under format 4 it may have served with them. */
+    @Test
+    void aFallbackAlsoHasTheFoldersThatAreNotKnownToBeProvisional() {
+        deploy("command=v1", "volume=/data");
+        Versions before = stored();
+
+        Versions after = before.set(new Versions.Attempt("", before.changedBy(9, Map.of("volume", "/srv"))));
+
+        assertThat(after.fallback().folders()).containsExactly("/data", "/srv");
+        assertThat(after.leavesFoldersProvisional(Map.of("volume", "/other"))).isFalse();
+    }
+
+    @Test
+    void aRollbackHasEveryFolderThatItsVersionServedWith() {
+        deploy("command=v1", "volume=/data");
+        deploy("command=v2", "volume=/srv");
+        world.await(definitions.rollback(SHOP, LIMIT));
+        assertThat(onBox(SHOP).folders()).containsExactly("/data", "/srv");
+
+        set("command=v3", "volume=/other");
+        world.await(definitions.rollback(SHOP, LIMIT));
+        assertThat(onBox(SHOP).folders()).containsExactly("/data", "/srv");
+    }
+
+    @Test
+    void theNextImageInheritsNoFolderFromOneThatNeverStarted() {
+        deploy("image=shop");
+        cluster.tagged = "second";
+        cluster.imageFolders = List.of("/assets");
+        cluster.serving(SHOP).failed(set("image=shop"), "it does not fit");
+        world.runUntil(() -> stored().failure() != null);
+        cluster.tagged = "third";
+        cluster.imageFolders = List.of();
+
+        assertThat(deploy("image=shop").folders()).isEmpty();
     }
 
     @Test

@@ -133,7 +133,10 @@ final class HeldDefinitions {
                             answer -> onProtocolThread(() -> {
                                 switch (answer) {
                                     case ImageLookup.Found found ->
-                                        carryOut(order, asked.with(found.complete(draft)), done);
+                                        found.objectionTo(draft)
+                                                .ifPresentOrElse(
+                                                        why -> fail(order, why, done),
+                                                        () -> carryOut(order, asked.with(found.complete(draft)), done));
                                     case ImageLookup.Missing(String why) -> fail(order, why, done);
                                 }
                             }));
@@ -236,8 +239,8 @@ final class HeldDefinitions {
     /** As {@link AppTenure#awaitVerdict}. */
     void awaitVerdict(HeldApp app, Runnable stored) {
         boolean isUnwritten = unwritten.stream()
-                .anyMatch(one ->
-                        one.ends != null && one.ends.app().id().equals(app.app().id()) && holds(one));
+                .filter(one -> one.ends != null || one.edit instanceof DefinitionEdit.Served)
+                .anyMatch(one -> one.edit.app().id().equals(app.app().id()) && holds(one));
         if (isUnwritten && isHeld(app)) {
             ownership.context().after(PIN_POLL, () -> awaitVerdict(app, stored));
         } else {

@@ -1,7 +1,9 @@
 package lamplighter.protocol.agent.slots;
 
 import java.util.List;
+import java.util.Optional;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.FolderPaths;
 import org.jspecify.annotations.Nullable;
 
 /** What a box found when it asked which build a tag names. */
@@ -15,9 +17,27 @@ public sealed interface ImageLookup {
             this(digest, List.of());
         }
 
-        /** That version, with what it lacked. A digest that it has stands. */
+        /** That version, with what it lacked. A digest that it has stands. Ask for an {@link #objectionTo} first, unless it has served. */
         public Definition complete(Definition version) {
-            return (version.lacksDigest() ? version.pinnedTo(digest) : version).declaring(folders);
+            List<String> fit = folders.stream()
+                    .map(FolderPaths::clean)
+                    .filter(folder -> FolderPaths.flawOf(folder).isEmpty())
+                    .toList();
+            return (version.lacksDigest() ? version.pinnedTo(digest) : version)
+                    .declaring(FolderPaths.outermost(fit).stream()
+                            .limit(Math.max(
+                                    FolderPaths.MOST, version.imageFolders().size()))
+                            .toList());
+        }
+
+        /** Why that version cannot keep the folders that its image would add. */
+        public Optional<String> objectionTo(Definition version) {
+            List<String> all = version.declaring(folders).folders();
+            return all.equals(version.folders())
+                    ? Optional.empty()
+                    : FolderPaths.objectionTo(all)
+                            .map(why -> "a VOLUME of its image cannot be kept: %s; name its folders with volume="
+                                    .formatted(why));
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.Quantities;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * @param digest of its image, so that every run of it has the same code
  * @param imageFolders the folders that its image, and those of the versions before it, declare as a {@code VOLUME}
  * @param foldersUnread whether its image was named by its digest, and no box has looked into it yet
+ * @param foldersAreProvisional whether it was set, and its fallback is to run without the folders that it brings (rule 30)
  */
 public record Definition(
         long version,
         SortedMap<String, String> keys,
         @Nullable String digest,
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> imageFolders,
-        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersUnread) {
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersUnread,
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersAreProvisional) {
     public static final Definition NONE = new Definition(0, new TreeMap<>());
 
     public Definition {
@@ -41,7 +44,7 @@ public record Definition(
     }
 
     public Definition(long version, SortedMap<String, String> keys, @Nullable String digest) {
-        this(version, keys, digest, List.of(), false);
+        this(version, keys, digest, List.of(), false, false);
     }
 
     public Definition(long version, SortedMap<String, String> keys) {
@@ -54,7 +57,13 @@ public record Definition(
         changed.putAll(changes);
         changed.values().removeIf(String::isEmpty);
         String image = changes.get("image");
-        return new Definition(next, changed, image == null ? digest : digestIn(image), imageFolders, foldersUnread);
+        return new Definition(
+                next,
+                changed,
+                image == null ? digest : digestIn(image),
+                imageFolders,
+                foldersUnread,
+                foldersAreProvisional);
     }
 
     private static @Nullable String digestIn(String image) {
@@ -63,12 +72,20 @@ public record Definition(
     }
 
     public Definition pinnedTo(@Nullable String imageDigest) {
-        return new Definition(version, keys, imageDigest, imageFolders, foldersUnread);
+        return new Definition(version, keys, imageDigest, imageFolders, foldersUnread, foldersAreProvisional);
     }
 
     /** It gets its image's folders before its first start. */
     public Definition withFoldersUnread() {
-        return new Definition(version, keys, digest, imageFolders, takesFoldersFromImage());
+        return new Definition(version, keys, digest, imageFolders, takesFoldersFromImage(), foldersAreProvisional);
+    }
+
+    public Definition withFoldersProvisional(boolean areProvisional) {
+        return new Definition(version, keys, digest, imageFolders, foldersUnread, areProvisional);
+    }
+
+    Definition withImageFolders(List<String> folders) {
+        return new Definition(version, keys, digest, folders, foldersUnread, foldersAreProvisional);
     }
 
     /** Whether a box must look into its image, and store what it finds, before the version may start. */
@@ -80,19 +97,30 @@ public record Definition(
     public Definition declaring(List<String> ofImage) {
         return !takesFoldersFromImage()
                 ? this
-                : new Definition(
-                        version,
-                        keys,
-                        digest,
-                        VolumeKeys.outermost(Stream.concat(imageFolders.stream(), ofImage.stream())),
-                        false);
+                : new Definition(version, keys, digest, union(imageFolders, ofImage), false, foldersAreProvisional);
     }
 
-    /** That earlier version, as the one after this. It keeps this one's volume, since folders belong to the app. */
-    public Definition backTo(long next, Definition earlier) {
+    /** That earlier version, as the one after this. It has the folders of both, and this one's quota and lazy files. */
+    Definition backTo(long next, Definition earlier) {
         var back = new TreeMap<>(Maps.filterKeys(earlier.keys, key -> !VolumeKeys.has(key)));
         back.putAll(Maps.filterKeys(keys, VolumeKeys::has));
-        return new Definition(next, back, earlier.digest, imageFolders, false);
+        return new Definition(next, back, earlier.digest, imageFolders, false, false).keeping(earlier.folders());
+    }
+
+    /** With those folders too, whatever its keys say. */
+    Definition keeping(List<String> more) {
+        if (FolderPaths.areWithin(more, folders())) {
+            return this;
+        }
+        List<String> all = union(folders(), more);
+        return takesFoldersFromImage()
+                ? withImageFolders(all)
+                : with(version, Map.of(VolumeKeys.FOLDERS, String.join(",", all)));
+    }
+
+    private static List<String> union(List<String> some, List<String> others) {
+        return FolderPaths.outermost(
+                Stream.concat(some.stream(), others.stream()).toList());
     }
 
     /** Whether a box has yet to look up which build its image is. A root folder has no digest. */
@@ -120,11 +148,17 @@ public record Definition(
                 && imageFolders.equals(other.imageFolders);
     }
 
-    /** This version's run, where and when the other says, and with its volume. Those hold for a run of any version. */
+    /**
+     * This version's run, where and when the other says, since that holds for a run of any version. It has its own folders, and the other's
+     * unless they are provisional. Its quota is the larger one, since a run of either may have filled that.
+     */
     Definition placedAs(Definition other) {
-        var placed = new TreeMap<>(Maps.filterKeys(runKeys(), key -> !VolumeKeys.has(key)));
-        placed.putAll(Maps.filterKeys(other.keys, key -> DefinitionKeys.holdsAtOnce(key) || VolumeKeys.has(key)));
-        return new Definition(version, placed, digest, other.imageFolders, false);
+        var placed = new TreeMap<>(Maps.filterKeys(runKeys(), key -> !key.equals(VolumeKeys.SIZE)));
+        placed.putAll(Maps.filterKeys(other.keys, DefinitionKeys::holdsAtOnce));
+        placed.putAll(
+                Maps.filterKeys((other.volumeBytes() > volumeBytes() ? other : this).keys, VolumeKeys.SIZE::equals));
+        var own = new Definition(version, placed, digest, imageFolders, false, foldersAreProvisional);
+        return other.foldersAreProvisional ? own : own.keeping(other.folders());
     }
 
     private Map<String, String> runKeys() {
@@ -218,10 +252,17 @@ public record Definition(
 
     /** The folders that follow the app. None lies within another. */
     public List<String> folders() {
+        return takesFoldersFromImage() ? imageFolders : FolderPaths.outermost(namedFolders());
+    }
+
+    /** As {@link #folders}, with those that its keys name within another. */
+    public List<String> namedFolders() {
         return key(VolumeKeys.FOLDERS)
                 .map(named -> named.equals(VolumeKeys.OFF)
                         ? List.<String>of()
-                        : VolumeKeys.outermost(VolumeKeys.split(named).stream()))
+                        : VolumeKeys.split(named).stream()
+                                .map(FolderPaths::clean)
+                                .toList())
                 .orElse(imageFolders);
     }
 

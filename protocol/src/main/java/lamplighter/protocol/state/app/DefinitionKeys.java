@@ -29,7 +29,7 @@ public final class DefinitionKeys {
 
     /** Its groups are the repository's name, the tag and the digest. */
     public static final Pattern IMAGE_IN_REGISTRY = Pattern.compile(
-            "(?<name>([A-Za-z0-9][A-Za-z0-9.-]*(:[0-9]+)?/)?[a-z0-9][a-z0-9._-]*(/[a-z0-9][a-z0-9._-]*)*)"
+            "(?<name>([A-Za-z0-9][A-Za-z0-9.-]*(:[0-9]+)?/)?[a-z0-9][a-z0-9._-]*(/[a-z0-9][a-z0-9._-]*+)*+)"
                     + "(:(?<tag>\\w[\\w.-]*))?(@sha256:(?<digest>[0-9a-f]{64}))?");
 
     private static final Pattern IMAGE_IN_FOLDER = Pattern.compile("(oci|rootfs):/\\P{Cntrl}*");

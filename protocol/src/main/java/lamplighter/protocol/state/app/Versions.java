@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -143,6 +144,35 @@ public record Versions(
         return failure == null ? earlier.placedAs(current) : current;
     }
 
+    /** The current version with those changes. Another image does not inherit the folders of a version that never started. */
+    public Definition changedBy(long version, Map<String, String> changes) {
+        Definition next = current.with(version, changes).withFoldersProvisional(false);
+        boolean hasFailed = failure != null && current.foldersAreProvisional();
+        return hasFailed && earlier != null && changes.containsKey("image")
+                ? next.withImageFolders(earlier.imageFolders())
+                : next;
+    }
+
+    /** Whether to set those changes may bring folders, and the last version that served has run with none but its own. */
+    public boolean leavesFoldersProvisional(Map<String, String> changes) {
+        boolean mayBringSome = changes.containsKey("image")
+                || changes.containsKey(VolumeKeys.FOLDERS)
+                || (status == Status.UNTRIED && current.foldersAreProvisional());
+        Definition last = status == Status.SERVED ? current : earlier;
+        return mayBringSome && last != null && last.folders().equals(standing().folders());
+    }
+
+    /** That earlier version again. It loses no folder that it has served with, nor one that the app has now. */
+    public Definition rolledBackTo(long version, Definition target) {
+        Definition standing = standing();
+        return (standing.folders().equals(current.folders()) ? current : standing).backTo(version, target);
+    }
+
+    /** The last version that served, as it would run now. */
+    private Definition standing() {
+        return status == Status.SERVED || earlier == null ? current : earlier.placedAs(current);
+    }
+
     /** Whether the app is woken with no visitor. */
     public boolean runsUnasked() {
         return current.runsUnasked() && !isSuspended();
@@ -220,7 +250,8 @@ public record Versions(
                 || (earlier != null && run.version() <= earlier.version())) {
             return this;
         }
-        Definition wanted = withDigestOf(run, current);
+        Definition found = withDigestOf(run, current);
+        Definition wanted = found.takesFoldersFromImage() ? found.keeping(run.imageFolders()) : found;
         boolean isWanted = wanted.runsAs(run);
         boolean proves = wanted.startsAs(run);
         return new Versions(
@@ -257,7 +288,7 @@ public record Versions(
 
     /**
      * Gives that digest to the versions of that image which have none. Those were stored by 0.6.1, or for an app that was created while
-     * it had no box.
+     * it had no box. Versions that name no image get the folders of the box's.
      */
     public Versions pinned(Definition found) {
         return new Versions(
@@ -330,7 +361,8 @@ public record Versions(
     }
 
     private static Definition withDigestOf(Definition found, Definition version) {
-        return version.isIncomplete() && version.image().equals(found.image())
+        return (version.isIncomplete() || version.image().isEmpty())
+                        && version.image().equals(found.image())
                 ? version.pinnedTo(found.digest()).declaring(found.imageFolders())
                 : version;
     }

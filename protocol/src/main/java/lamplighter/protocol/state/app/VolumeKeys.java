@@ -1,9 +1,6 @@
 package lamplighter.protocol.state.app;
 
-import java.util.Collection;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Names;
 import lamplighter.protocol.kernel.Quantities;
 
@@ -17,15 +14,9 @@ public final class VolumeKeys {
     public static final String SIZE = "volume-size";
     public static final String OFF = "off";
 
-    public static final int MOST_FOLDERS = 16;
     static final long USUAL_BYTES = 1L << 30;
     private static final long LEAST_BYTES = 1L << 20;
     private static final long MOST_BYTES = 10L << 30;
-
-    private static final Pattern FOLDER = Pattern.compile("(/(?!\\.\\.?(/|$))[^/\\p{Cntrl}]{1,255})+");
-
-    /** The runtime mounts these itself. */
-    private static final List<String> OF_THE_KERNEL = List.of("/proc", "/sys", "/dev");
 
     private VolumeKeys() {}
 
@@ -52,15 +43,16 @@ public final class VolumeKeys {
             throw new IllegalArgumentException("this release has no volumes");
         }
         List<String> folders = split(value);
-        if (folders.size() > MOST_FOLDERS) {
-            throw new IllegalArgumentException("a volume has at most " + MOST_FOLDERS + " folders");
-        }
         for (String folder : folders) {
-            if (!mayBeKept(withoutLastSlash(folder))) {
-                throw new IllegalArgumentException(Names.quote(folder)
-                        + " is not off, or a folder such as /data that is outside /proc, /sys and /dev");
+            String clean = FolderPaths.clean(folder);
+            if (!folder.equals(clean) && !folder.equals(clean + "/")) {
+                throw new IllegalArgumentException(Names.quote(folder) + " is not off, or a folder such as /data");
             }
         }
+        FolderPaths.objectionTo(folders.stream().map(FolderPaths::clean).toList())
+                .ifPresent(why -> {
+                    throw new IllegalArgumentException(why);
+                });
     }
 
     static void checkLazy(String value) {
@@ -79,27 +71,5 @@ public final class VolumeKeys {
 
     static List<String> split(String value) {
         return List.of(value.split(",", -1));
-    }
-
-    /** In order, and without those that lie within another or cannot be kept. An image may spell a folder loosely. */
-    static List<String> outermost(Stream<String> folders) {
-        List<String> all = folders.map(folder -> withoutLastSlash(("/" + folder).replaceAll("(/\\.?(?=/))+/", "/")))
-                .filter(VolumeKeys::mayBeKept)
-                .distinct()
-                .sorted()
-                .toList();
-        return all.stream().filter(folder -> !liesWithin(folder, all)).toList();
-    }
-
-    private static boolean mayBeKept(String folder) {
-        return FOLDER.matcher(folder).matches() && !liesWithin(folder + "/", OF_THE_KERNEL);
-    }
-
-    private static boolean liesWithin(String path, Collection<String> folders) {
-        return folders.stream().anyMatch(outer -> path.startsWith(outer + "/"));
-    }
-
-    private static String withoutLastSlash(String folder) {
-        return folder.endsWith("/") ? folder.substring(0, folder.length() - 1) : folder;
     }
 }

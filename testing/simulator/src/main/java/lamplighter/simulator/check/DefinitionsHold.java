@@ -287,7 +287,7 @@ final class DefinitionsHold extends Checker {
                 }
             }
             if (next.version() <= last.version()
-                    || !(successors(app, bases, next.version()).contains(next.pinnedTo(null))
+                    || !(successors(app, bases, next.version()).contains(asAsked(next))
                             || isRollback(app, bases, next))) {
                 throw broken(
                         "%s took %s from %s to %s, which nobody asked for".formatted(writer, app.name(), last, next));
@@ -297,6 +297,11 @@ final class DefinitionsHold extends Checker {
             checkDigest(writer, app, lineage, next);
         }
         advance(lineage, versions);
+    }
+
+    /** Without what no command's keys say. */
+    private static Definition asAsked(Definition version) {
+        return version.pinnedTo(null).withFoldersProvisional(false);
     }
 
     /** Only a new app may lack one, and then the versions that inherit its image. */
@@ -319,7 +324,7 @@ final class DefinitionsHold extends Checker {
         var possible = new LinkedHashSet<Definition>();
         for (DefinitionCommand command : asked.getOrDefault(app.name(), List.of())) {
             bases.stream()
-                    .map(base -> base.with(version, command.keys()).pinnedTo(null))
+                    .map(base -> asAsked(base.with(version, command.keys())))
                     .filter(next -> command.verb() != Verb.ROLLBACK
                             && (command.verb() != Verb.DEPLOY
                                     || Release.of(next).starts()))
