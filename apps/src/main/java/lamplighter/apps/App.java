@@ -340,9 +340,11 @@ final class App {
 
     /** While it is queued, its volume may end, or its next version get folders. It then begins again, and the answer is false. */
     boolean hasVolumeFor(Definition version) {
-        if (volume.isReadyFor(version)) {
+        if (volume.isReadyFor(version)
+                && version.folders().equals(versions.next().folders())) {
             return true;
         }
+        versions.completed(version);
         callOffStart();
         wakeIfWanted();
         return false;
@@ -367,7 +369,7 @@ final class App {
     }
 
     AwaitedImage awaitImage(Runnable imageChanged) {
-        return new AwaitedImage(tenure, versions.next(), host, nextImage, imageChanged);
+        return new AwaitedImage(tenure, versions, host, nextImage, imageChanged);
     }
 
     /** False if the box has no place for another run. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.Definition;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The image of an app in the {@link StartQueue}. A start is given room only once its image is at hand, and only a fetch waits for a
  * registry's turn. So a registry that hangs holds up nothing but the images that it owes.
  *
- * <p>A version that lacks its digest or its folders gets them from this fetch, and is not started before the bucket has them.
+ * <p>A version that lacks its digest or its folders gets them from this fetch, and is not started before the bucket has them. One that
+ * names no image gets the folders of the box's at each start, since that image is no part of it (rule 30).
  */
 final class AwaitedImage {
     enum State {
@@ -27,17 +29,20 @@ final class AwaitedImage {
     private final AppTenure tenure;
     private final Scheduler traffic;
     private final Definition version;
+    private final boolean hasServed;
     private final Preparer.@Nullable Fetch images;
     private final NextImage ahead;
     private final Runnable changed;
     private Definition pinned;
+    private Optional<String> objection = Optional.empty();
     private State state = State.AT_HAND;
 
-    AwaitedImage(AppTenure tenure, Definition version, AppHost host, NextImage ahead, Runnable changed) {
+    AwaitedImage(AppTenure tenure, NextVersion versions, AppHost host, NextImage ahead, Runnable changed) {
         Preparer preparer = host.preparer();
         this.tenure = tenure;
         traffic = host.traffic();
-        this.version = version;
+        version = versions.next();
+        hasServed = versions.hasServed(version);
         this.ahead = ahead;
         this.changed = changed;
         pinned = version;
@@ -46,7 +51,13 @@ final class AwaitedImage {
             state = State.ABSENT;
         } else if (images != null) {
             state = State.LOOKING;
-            images.look(tenure.app(), version, isAtHand -> become(isAtHand ? State.AT_HAND : State.ABSENT));
+            images.look(tenure.app(), version, this::resolved, isAtHand -> {
+                if (isAtHand && objection.isEmpty()) {
+                    pin();
+                } else { // The fetch reports an objection.
+                    become(State.ABSENT);
+                }
+            });
         }
     }
 
@@ -68,32 +79,40 @@ final class AwaitedImage {
         Runnable ended = cores.addFetch(version.imageSource());
         Consumer<Optional<String>> fetched = failure -> {
             ended.run();
-            if (failure.isPresent()) {
+            Optional<String> why = failure.or(() -> objection);
+            if (why.isPresent()) {
                 become(State.ABSENT);
-                failed.accept(failure.get());
-            } else if (pinned.equals(version)) {
-                become(State.AT_HAND);
+                failed.accept(why.get());
             } else {
-                tenure.pin(
-                        pinned,
-                        stored -> traffic.execute(() -> {
-                            pinned = stored;
-                            become(State.AT_HAND);
-                        }));
+                pin();
             }
         };
         Optional<String> known = ahead.takeFailureOf(version);
         if (known.isPresent()) {
             traffic.execute(() -> fetched.accept(known));
         } else {
-            requireNonNull(images)
-                    .fetch(
-                            tenure.app(),
-                            version,
-                            urgency,
-                            found -> pinned = version.isIncomplete() ? found.complete(version) : version,
-                            fetched);
+            requireNonNull(images).fetch(tenure.app(), version, urgency, this::resolved, fetched);
         }
+    }
+
+    private void resolved(ImageLookup.Found image) {
+        if (version.isIncomplete() || version.image().isEmpty()) {
+            objection = hasServed ? Optional.empty() : image.objectionTo(version);
+            pinned = image.complete(version);
+        }
+    }
+
+    private void pin() {
+        if (pinned.equals(version)) {
+            become(State.AT_HAND);
+            return;
+        }
+        tenure.pin(
+                pinned,
+                stored -> traffic.execute(() -> {
+                    pinned = stored;
+                    become(State.AT_HAND);
+                }));
     }
 
     private void become(State next) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
@@ -43,6 +44,8 @@ final class EarlyRuns implements Arrivals.Listener {
         /** Its app has left its sleep, and will adopt the run or discard it. */
         boolean isAwaited;
 
+        boolean mayLackFolders;
+
         Expected(Notice notice) {
             this.notice = notice;
         }
@@ -69,11 +72,26 @@ final class EarlyRuns implements Arrivals.Listener {
     public void ready(Notice notice) {
         if (isAllowed(notice)) {
             var one = new Expected(notice);
+            lookForFolders(one);
             expected.put(notice.app().id(), one);
             box.host.traffic().after(LONGEST_WAIT, () -> giveUp(one, "its box was neither sealed nor back in time"));
             if (!ticking) {
                 tick();
             }
+        }
+    }
+
+    /** A version that names no image must first get any folder that this box's image adds, and only the app's owner can store that. */
+    private void lookForFolders(Expected one) {
+        Definition version = one.notice.definition();
+        Preparer preparer = box.host.preparer();
+        if (preparer != null && version.image().isEmpty() && version.takesFoldersFromImage()) {
+            one.mayLackFolders = true;
+            var found = new AtomicReference<>(version);
+            preparer.images().look(one.notice.app(), version, image -> found.set(image.complete(version)), isAtHand -> {
+                one.mayLackFolders = false;
+                one.triesLeft = isAtHand && version.equals(found.get()) ? one.triesLeft : 0;
+            });
         }
     }
 
@@ -183,7 +201,7 @@ final class EarlyRuns implements Arrivals.Listener {
         for (Expected one : waiting) {
             if (!box.leaseRuns() || !box.host.starts().hasEarlyTurn()) {
                 break;
-            } else if (one.nextTry.isBefore(now)) {
+            } else if (one.nextTry.isBefore(now) && !one.mayLackFolders) {
                 one.nextTry = now.plus(Room.FULL_FOR);
                 launch(one);
             }

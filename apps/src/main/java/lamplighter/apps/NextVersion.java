@@ -2,9 +2,11 @@ package lamplighter.apps;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.state.app.Definition;
@@ -59,6 +61,35 @@ final class NextVersion {
     boolean bringsFolders(Definition version) {
         Definition without = trial == null ? given().fallback() : settled();
         return without != null && !FolderPaths.areWithin(version.folders(), without.folders());
+    }
+
+    boolean hasServed(Definition version) {
+        return given().served().stream().anyMatch(one -> one.version() == version.version());
+    }
+
+    /** The folders that a link of that version's image must not lose or hide. Null if one that served had the same image and folders. */
+    @Nullable
+    List<String> foldersToCheck(Definition version) {
+        List<Definition> served = given().served();
+        if (hasServed(version)
+                || served.stream()
+                        .anyMatch(one -> one.image().equals(version.image())
+                                && Objects.equals(one.digest(), version.digest())
+                                && one.namedFolders().equals(version.namedFolders()))) {
+            return null;
+        }
+        return Stream.concat(
+                        version.namedFolders().stream(),
+                        served.stream().limit(1).flatMap(one -> one.folders().stream()))
+                .toList();
+    }
+
+    /** Its image has given that version more folders. Any other than a trial has them at the next read. */
+    void completed(Definition version) {
+        Trial tried = trial;
+        if (tried != null && tried.definition().version() == version.version()) {
+            trial = new Trial(version, tried.failure());
+        }
     }
 
     private NextRun given() {

@@ -62,6 +62,12 @@ public final class Preparer {
             isAtHand.accept(true);
         }
 
+        /** The same. If the image is at hand, {@code resolved} is first called as by a fetch. */
+        default void look(
+                AppRef app, Definition definition, Consumer<ImageLookup.Found> resolved, Consumer<Boolean> isAtHand) {
+            look(app, definition, isAtHand);
+        }
+
         /** Has the images with those digests outlast others, the first longest. It replaces the last list, and fetches nothing. */
         default void keep(List<String> digests) {}
     }

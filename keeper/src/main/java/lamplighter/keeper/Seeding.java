@@ -6,6 +6,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import lamplighter.keeper.fuse.Ids;
 import lamplighter.keeper.loop.Buffer;
+import lamplighter.protocol.state.app.FolderPaths;
 import lamplighter.volume.tree.Attributes;
 import lamplighter.volume.tree.Folder;
 import lamplighter.volume.tree.Inode;
@@ -36,6 +39,8 @@ import lamplighter.volume.tree.Tree;
  * the app has deleted.
  */
 final class Seeding {
+    private static final Path NO_FOLDER = Path.of("/dev/null");
+
     private interface Step {
         void run() throws IOException, Refusal;
     }
@@ -96,7 +101,7 @@ final class Seeding {
     }
 
     private void begin(ToKeeper.Folder wanted, Owner user) throws IOException, Refusal {
-        if (!wanted.path().matches("(/[^/]+)++")) {
+        if (wanted.path().equals("/") || !wanted.path().equals(FolderPaths.clean(wanted.path()))) {
             throw new IOException("'" + wanted.path() + "' is not the full path of a folder below the root");
         }
         Folder folder = tree.root();
@@ -188,12 +193,15 @@ final class Seeding {
         }
     }
 
-    /** The JDK has no way to tell a name's bytes if they are not UTF-8. */
-    private static String text(Path path) throws IOException {
+    /** A name or a link as a tree holds it. If its bytes are not UTF-8, the JDK tells them only in a URI. */
+    private static String text(Path path) {
         String text = path.toString();
-        if (text.contains("\uFFFD")) {
-            throw new IOException("the image's name or link " + text + " is not UTF-8");
+        if (!text.contains("\uFFFD")) {
+            return asBytes(text);
         }
-        return asBytes(text);
+        // Beneath a device, so that the JDK's look at the path finds nothing.
+        URI uri = NO_FOLDER.resolve(path.subpath(0, path.getNameCount())).toUri();
+        String bytes = URLDecoder.decode(uri.getRawPath().replace("+", "%2B"), ISO_8859_1);
+        return bytes.substring(NO_FOLDER.toString().length() + (path.isAbsolute() ? 0 : 1));
     }
 }

@@ -69,6 +69,19 @@ class FoldersTest extends WithMachine {
     }
 
     @Test
+    void namesAndLinksThatAreNotUtf8AreCopiedAsTheyAre() throws IOException, InterruptedException {
+        Path image = image("""
+                name=$(printf 'men\\374 +%%41'); mkdir "$name"; echo soup >"$name/$name"
+                ln -s "./$name/../$name" relative; ln -s "/$name" absolute
+                """);
+        TestVolume volume = machine.open("shop");
+        volume.folders = List.of(new ToKeeper.Folder("/data", image.toString()));
+
+        assertThat(volume.mount().run("cat relative/*; diff -r --no-dereference . " + image))
+                .isEqualTo("soup");
+    }
+
+    @Test
     void aCopyThatWasCutShortIsFinishedAndLeavesNoHalfFile() throws IOException, InterruptedException {
         Path image = image("mkdir d; for name in a d/b d/c e; do head -c 1000000 /dev/urandom >$name; done");
         TestVolume volume = machine.open("shop");

@@ -17,11 +17,14 @@ public enum Retention {
     HOURLY(24),
     DAILY(7),
     DEPLOY(8),
-    /** Before a restore or an import. */
+    /** What a restore or an import replaced, or a version that failed to start had written. */
     UNDO(8),
     MANUAL(15),
     /** For a backup or an export that cannot keep up with the app. */
     COPY(2);
+
+    /** In the id of a repeat, which takes the place of the last with the same beginning. So a crash loop crowds out no other snapshot. */
+    public static final String AGAIN = "-again-";
 
     private final int kept;
 
@@ -39,6 +42,15 @@ public enum Retention {
 
     /** Which of these, oldest first, must go for a snapshot of that id. */
     static Optional<Snapshot> displacedBy(String id, List<Snapshot> snapshots) {
+        if (id.contains(AGAIN)) {
+            String beginning = id.substring(0, id.indexOf(AGAIN)) + AGAIN;
+            Optional<Snapshot> last = snapshots.stream()
+                    .filter(one -> one.id().startsWith(beginning))
+                    .findFirst();
+            if (last.isPresent()) {
+                return last;
+            }
+        }
         return Stream.of(values()).filter(kind -> kind.has(id)).findFirst().flatMap(kind -> {
             List<Snapshot> same =
                     snapshots.stream().filter(one -> kind.has(one.id())).toList();

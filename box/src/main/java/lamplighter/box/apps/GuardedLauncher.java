@@ -393,8 +393,14 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
 
     @Override
     public void look(AppRef app, Definition definition, Consumer<Boolean> isAtHand) {
+        look(app, definition, _ -> {}, isAtHand);
+    }
+
+    @Override
+    public void look(
+            AppRef app, Definition definition, Consumer<ImageLookup.Found> resolved, Consumer<Boolean> isAtHand) {
         if (settings.kind().prepares()) {
-            guard.lookForImage(newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()), isAtHand);
+            guard.lookForImage(newRun(app, specOf(app, onlyImageOf(definition)), 0, Map.of()), resolved, isAtHand);
         } else {
             isAtHand.accept(true);
         }

@@ -145,9 +145,8 @@ final class AppSteps {
                 drop,
                 Order.USUAL_LIMIT,
                 () -> isStillDue(app)
-                        .thenCompose(isDue -> isDue && app.defined()
-                                ? orders.noteVolumes(app, slot).thenApply(_ -> true)
-                                : completedFuture(isDue)));
+                        .thenCompose(isDue ->
+                                isDue ? orders.noteVolumes(app, slot).thenApply(_ -> true) : completedFuture(isDue)));
     }
 
     private CompletableFuture<Boolean> isStillDue(AppRow app) {

@@ -104,6 +104,23 @@ class VolumeKeysTest extends DefinedFleet {
         assertThat(deploy("image=shop").folders()).containsExactly("/data", "/data-2", "/logs");
     }
 
+    @Test
+    void nestedFoldersAreLookedForInTheImageBeforeTheFirstStart() {
+        cluster.imageFolders = List.of("/app", "/app/data");
+
+        assertThat(set("image=shop").isIncomplete()).isTrue();
+    }
+
+    @Test
+    void anAppWithNoDefinitionGetsTheFoldersOfItsBoxsImage() {
+        var started = new ArrayList<Definition>();
+        cluster.serving(SHOP).pin(Definition.NONE.declaring(List.of("/data")), started::add);
+        world.runUntil(() -> !started.isEmpty());
+
+        assertThat(stored().next().folders()).containsExactly("/data");
+        assertThat(set("env.A=1").folders()).containsExactly("/data");
+    }
+
     static List<List<String>> unfitFolders() {
         return List.of(
                 List.of("/a".repeat(100_000)),

@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.keeper.fuse.Ids;
 import lamplighter.node.Descriptors;
 import lamplighter.node.SystemCall;
+import lamplighter.runner.image.FolderPlaces;
 import lamplighter.runner.image.Image;
 import lamplighter.runner.run.VolumeMount;
 import lamplighter.runner.tools.IdRange;
@@ -54,6 +56,13 @@ final class MountPlace {
             // Asked after the openings, so that its id had not passed to another process.
             if (!sandbox.toHandle().isAlive()) {
                 throw new IOException("its sandbox has ended");
+            }
+            if (volume.toCheck() != null) {
+                Optional<String> objection = new FolderPlaces(Path.of(pathOf(bundle), "rootfs"))
+                        .objectionTo(volume.folders(), volume.toCheck());
+                if (objection.isPresent()) {
+                    throw new IOException(objection.get());
+                }
             }
             Files.createDirectory(Path.of(pathOf(bundle)).resolve(FOLDER.getFileName()));
             var folders = new ArrayList<ToKeeper.Folder>();

@@ -389,11 +389,11 @@ public final class GuardLink implements AppGuard {
     }
 
     /** A preparation that fails where it would have to fetch. */
-    public void lookForImage(Run run, Consumer<Boolean> isAtHand) {
+    public void lookForImage(Run run, Consumer<ImageLookup.Found> resolved, Consumer<Boolean> isAtHand) {
         begin(
                 run.id(),
                 new ToGuard.Prepare(run, true, true, false),
-                RunListener.ofPreparation(_ -> {}, failure -> isAtHand.accept(failure.isEmpty())));
+                RunListener.ofPreparation(resolved, failure -> isAtHand.accept(failure.isEmpty())));
     }
 
     /** Returns the id of a run that never begins. The listener is not called from within. */

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.app.FolderPaths;
 import lamplighter.runner.tools.Tool;
 
 /** Writes what {@link Image#ofBundle} reads, and the image's top layer, which has the folders of its volumes that the others lack. */
@@ -37,7 +39,16 @@ record Configurer(Tool tool, Manifest.Config config, Layers layers) {
             tool.run(command, "", WORK_TIME, watch);
             Image.User user = Image.ofBundle(bundle, layers).user();
             for (String volume : config.volumes()) {
-                root.makeFolder(volume, user);
+                root.makeFolder(FolderPaths.clean(volume), user);
+            }
+            List<String> ledOut = new FolderPlaces(mounted).ledOut(config.volumes());
+            if (!ledOut.isEmpty()) {
+                Files.write(
+                        bundle.resolve(Image.LINKED_FILE),
+                        Json.encode(ledOut.stream()
+                                .distinct()
+                                .limit(FolderPaths.MOST + 1)
+                                .toList()));
             }
             return true;
         });

@@ -17,7 +17,7 @@ import lamplighter.runner.tools.IdRange;
  * @param environment as {@code NAME=VALUE}. Of two with one name, the later counts.
  * @param port the one for visitors, if its {@link ExposedPorts} tell
  * @param stopSignal SIGTERM, unless it names another signal
- * @param volumes the folders that it declares as such, in its author's words
+ * @param volumes the folders that it declares as such, in its author's words, and the places to which links lead any out of another
  */
 public record Image(
         Layers files,
@@ -33,6 +33,9 @@ public record Image(
 
     /** Holds the image's own HOME, if it sets one, since umoci puts the user's in its place. */
     static final String HOME_FILE = "home";
+
+    /** Lists what {@link FolderPlaces#ledOut} has found, if anything. */
+    static final String LINKED_FILE = "linked";
 
     private static final int MOST_CONFIG_BYTES = 256 * 1024;
 
@@ -58,6 +61,11 @@ public record Image(
         JsonNode config = Json.decode(Files.readAllBytes(file), JsonNode.class)
                 .orElseThrow(() -> new IOException(file + " is not JSON"));
         Stream<String> ownHome = Files.exists(home) ? Stream.of(Files.readString(home)) : Stream.empty();
+        Path linked = bundle.resolve(LINKED_FILE);
+        Stream<String> ledOut = Files.exists(linked)
+                ? Stream.of(Json.decode(Files.readAllBytes(linked), String[].class)
+                        .orElseThrow(() -> new IOException(linked + " is not JSON")))
+                : Stream.empty();
         JsonNode process = config.path("process");
         JsonNode user = process.path("user");
         JsonNode notes = config.path("annotations");
@@ -87,10 +95,13 @@ public record Image(
                                 .asText())
                         .orElse(StopSignal.TERM),
                 // umoci adds a mount from "none" for each.
-                config.path("mounts")
-                        .valueStream()
-                        .filter(mount -> mount.path("source").asText().equals("none"))
-                        .map(mount -> mount.path("destination").asText())
+                Stream.concat(
+                                ledOut,
+                                config.path("mounts")
+                                        .valueStream()
+                                        .filter(mount ->
+                                                mount.path("source").asText().equals("none"))
+                                        .map(mount -> mount.path("destination").asText()))
                         .sorted()
                         .toList());
     }

@@ -58,7 +58,7 @@ record ImageRoot(Path root) {
     }
 
     /** A path beneath the root with no link in it. It need not exist. */
-    private Path resolve(String name) throws IOException {
+    Path resolve(String name) throws IOException {
         var parts = new ArrayDeque<Path>();
         try {
             Path.of(name).forEach(parts::add);

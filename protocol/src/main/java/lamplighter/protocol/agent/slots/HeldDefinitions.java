@@ -1,8 +1,12 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -64,6 +68,9 @@ final class HeldDefinitions {
     private final List<Unwritten> unwritten = new ArrayList<>(0);
 
     private List<Unwritten> beingWritten = List.of();
+
+    /** A version on trial may get more folders once its image is at hand. */
+    private final Map<Order.Deploy, Definition> onTrial = new HashMap<>();
 
     HeldDefinitions(OwnershipContext ownership, Holding holding) {
         this.ownership = ownership;
@@ -136,11 +143,17 @@ final class HeldDefinitions {
                                         found.objectionTo(draft)
                                                 .ifPresentOrElse(
                                                         why -> fail(order, why, done),
-                                                        () -> carryOut(order, asked.with(found.complete(draft)), done));
+                                                        () -> carryOut(
+                                                                order, asked.with(completed(draft, found)), done));
                                     case ImageLookup.Missing(String why) -> fail(order, why, done);
                                 }
                             }));
         });
+    }
+
+    private Definition completed(Definition draft, ImageLookup.Found found) {
+        Definition next = found.complete(draft);
+        return found.hasNestedFolders() ? next.withFoldersUnread() : next;
     }
 
     /** With no box to go to, the deploy fails here, and says what this box lacks. */
@@ -199,11 +212,12 @@ final class HeldDefinitions {
                 holding.generation(), order.offset() + holding.binding().claims()));
         Definition tried = attempt.definition();
         Consumer<Optional<DeployFailure>> ended = failure -> {
+            Definition ran = requireNonNullElse(onTrial.remove(order), tried);
             if (failure.isEmpty()) {
                 decide(
                         order,
                         done,
-                        new DefinitionEdit.BeginDeploy(order.app(), attempt),
+                        new DefinitionEdit.BeginDeploy(order.app(), attempt.with(ran)),
                         new DefinitionEdit.EndDeploy(order.app(), Versions.Ending.APPLIED, null));
                 return;
             } else if (failure.get().fault() == DeployFailure.Fault.VERSION && mayGoOn(order)) {
@@ -211,6 +225,7 @@ final class HeldDefinitions {
             }
             fail(order, failure.get().cause(), done);
         };
+        onTrial.put(order, tried);
         ownership.apps().deploy(app, tried, failure -> onProtocolThread(() -> ended.accept(failure)));
     }
 
@@ -249,6 +264,8 @@ final class HeldDefinitions {
     }
 
     void served(AppRef app, Definition run) {
+        onTrial.replaceAll(
+                (order, tried) -> order.app().id().equals(app.id()) && tried.version() == run.version() ? run : tried);
         note(new DefinitionEdit.Served(app, run));
     }
 

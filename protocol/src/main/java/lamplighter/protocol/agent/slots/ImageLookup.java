@@ -30,6 +30,12 @@ public sealed interface ImageLookup {
                             .toList());
         }
 
+        /** Whether one folder seems to lie within another. Only the image's files show whether a link leads it elsewhere. */
+        public boolean hasNestedFolders() {
+            return FolderPaths.outermost(folders).size()
+                    < folders.stream().map(FolderPaths::clean).distinct().count();
+        }
+
         /** Why that version cannot keep the folders that its image would add. */
         public Optional<String> objectionTo(Definition version) {
             List<String> all = version.declaring(folders).folders();
