@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import lamplighter.edge.admin.Changes;
 import lamplighter.edge.admin.ConditionHeaders;
+import lamplighter.node.Node;
 import lamplighter.node.admin.Exchange;
 import lamplighter.node.operations.Operator;
 import lamplighter.operator.DeletedVolumes;
@@ -26,6 +27,7 @@ import lamplighter.protocol.state.catalog.CatalogFollower;
 
 /** The edge's writes. They have a protocol thread of their own, because compacting the catalog must not delay a route. */
 final class CatalogChanges implements Changes {
+    private final Node node;
     private final Context context;
     private final HostChanges changes;
     private final CatalogFollower follower;
@@ -34,9 +36,10 @@ final class CatalogChanges implements Changes {
      *
      * @param tellOwner see {@link Orders}
      */
-    CatalogChanges(Context context, CatalogFollower follower, IntConsumer tellOwner) {
+    CatalogChanges(Node node, CatalogFollower follower, IntConsumer tellOwner) {
         this.follower = follower;
-        this.context = context;
+        this.node = node;
+        context = node.context();
         context.bucketHealth()
                 .noteFound(); // An edge that is not ready says so, and its first change may come in an outage.
         this.changes = new HostChanges(context, new Orders(context, tellOwner, follower::page), follower::page);
@@ -67,7 +70,8 @@ final class CatalogChanges implements Changes {
     public <T> CompletableFuture<T> operate(Function<Operator, CompletableFuture<T>> operation, Exchange call) {
         LocalTick arrived = call.arrivedAt();
         var sender = new Sender(call::isOpen, () -> context.now().since(arrived), conditionsOf(call));
-        return run(call, catalog -> operation.apply(new Operator(context.sentBy(sender), catalog, Progress.NONE)));
+        return run(
+                call, catalog -> operation.apply(new Operator(node, context.sentBy(sender), catalog, Progress.NONE)));
     }
 
     @Override

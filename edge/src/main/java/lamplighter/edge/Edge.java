@@ -64,7 +64,7 @@ final class Edge implements AutoCloseable {
             Identity identity,
             EdgeDisk disk,
             Node node,
-            Context writer,
+            Node writer,
             ProxyOptions options,
             @Nullable String boxAddress,
             AdminServer admin) {

@@ -134,7 +134,7 @@ public final class EdgeCommand implements Callable<Integer> {
                         kept == null ? identity.join() : kept.identity(),
                         kept == null ? new EdgeDisk.None(node.context().uniqueId()) : kept,
                         node,
-                        writer.context(),
+                        writer,
                         proxy,
                         boxAddress,
                         admin)) {

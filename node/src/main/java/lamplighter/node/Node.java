@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
     private final ProtocolThread thread = new ProtocolThread("protocol");
     private final PrometheusRegistry metrics = new PrometheusRegistry();
-    private final BucketAddress firstAddress;
+    private final String name;
+    private final StoreConfig config;
+    private final Clock wallClock;
     private final HttpBucket store;
     private final Context wholeBucket;
     private final Context context;
@@ -50,7 +52,9 @@ public final class Node implements AutoCloseable {
             opened.add(http);
             return http;
         };
-        firstAddress = config.bucket();
+        this.name = name;
+        this.config = config;
+        this.wallClock = wallClock;
         store = connect.apply(config);
         Bucket bucket = store;
         UnaryOperator<Bucket> meter = UnaryOperator.identity();
@@ -74,7 +78,12 @@ public final class Node implements AutoCloseable {
 
     /** Where the cluster is, or is moving to. For the protocol thread. */
     public BucketAddress address() {
-        return cluster.destination().orElse(firstAddress);
+        return cluster.destination().orElse(config.bucket());
+    }
+
+    /** A node for a command's work on another bucket, with the same credentials. The caller closes it. */
+    public Node another(BucketAddress address) {
+        return new Node(Role.CLI, name, config.at(address, System.getenv()), wallClock);
     }
 
     public Buckets buckets() {

@@ -1,15 +1,13 @@
 package lamplighter.cli.cluster;
 
-import java.time.Clock;
 import java.util.List;
 import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.Pairs;
+import lamplighter.cli.common.ReportingCommand;
 import lamplighter.node.Node;
-import lamplighter.node.Role;
 import lamplighter.node.operations.SettingsEdit;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.s3.Location;
-import lamplighter.s3.StoreConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "  slots=N           How many objects the apps are spread over. Raising it moves apps; only a budget can lower it.",
             "%nExample:%n  lamplighter cluster set lease=12s rebalance=off"
         })
-final class SetCommand extends FoundingCommand {
+final class SetCommand extends ReportingCommand {
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
 
@@ -42,7 +40,7 @@ final class SetCommand extends FoundingCommand {
     @Override
     protected int run() {
         SettingsEdit edit = usable(() -> new SettingsEdit(Pairs.parse(pairs)));
-        edit.volumeBucket().ifPresent(this::prepareForVolumes);
+        edit.volumeBucket().ifPresent(this::createForVolumes);
         SettingsEdit.Applied applied = operate(edit::apply);
         applied.notes().forEach(out()::println);
         applied.warnings().forEach(why -> err().println("Warning: " + why + "."));
@@ -51,15 +49,13 @@ final class SetCommand extends FoundingCommand {
         return 0;
     }
 
-    /** Their saves rely on conditional writes as much as bindings do. */
-    private void prepareForVolumes(Location bucket) {
+    private void createForVolumes(Location bucket) {
         if (bucket.service() != location().service()) {
             throw wrongUsage("volume-bucket must be at the same store as " + location());
         }
-        StoreConfig there = config().at(
-                        new BucketAddress(bucket.toString(), config().bucket().endpoint()), System.getenv());
-        try (var examiner = new Node(Role.CLI, "set", there, Clock.systemUTC())) {
-            prepare(examiner, bucket);
+        try (Node there = node().another(
+                        new BucketAddress(bucket.toString(), config().bucket().endpoint()))) {
+            createBucket(there, bucket);
         }
     }
 }

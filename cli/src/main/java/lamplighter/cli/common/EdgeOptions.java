@@ -32,6 +32,10 @@ public final class EdgeOptions {
         return word;
     }
 
+    public boolean namesAnEdge() {
+        return edge != null;
+    }
+
     /** The edges to try, in order. There is at least one. */
     public List<URI> edges(Supplier<EdgeDirectory.Listing> directory) {
         if (edge != null) {

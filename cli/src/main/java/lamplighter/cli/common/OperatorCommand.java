@@ -19,6 +19,7 @@ import lamplighter.node.Logs;
 import lamplighter.node.Node;
 import lamplighter.node.Role;
 import lamplighter.node.operations.Operator;
+import lamplighter.operator.Session;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
@@ -128,9 +129,17 @@ public abstract class OperatorCommand implements Callable<Integer> {
         return await(context -> {
             var changes = new HostChanges(context, _ -> spare().context()).givenAt(givenAt);
             return operation
-                    .apply(new Operator(context, changes, progress()))
+                    .apply(new Operator(node(), context, changes, progress()))
                     .thenCompose(result -> changes.tidied().thenApply(_ -> result));
         });
+    }
+
+    /** As the roster has it. That is read even if the fleet is halted. */
+    protected final String clusterId() {
+        return await(context -> Session.once(
+                context,
+                session -> session.rosterEvenIfHalted()
+                        .thenApply(_ -> requireNonNull(session.rosters().head()).cluster())));
     }
 
     protected final EdgeDirectory.Listing edgeDirectory() {

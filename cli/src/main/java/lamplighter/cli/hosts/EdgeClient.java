@@ -15,7 +15,10 @@ import java.util.function.Supplier;
 import lamplighter.protocol.kernel.Json;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from the edges' API, for a command that needs more than the bucket. It keeps to one edge for as long as that answers. */
+/** Reads from the edges' API, for a command that needs more than the bucket. It keeps to one edge for as long as that answers.
+ *
+ * <p>It uses an edge only once that has said that it is of the bucket's cluster. An address such as {@code 127.0.0.1:9080} means another edge on each
+ * machine, and a rehearsal has the real fleet's names and ids. */
 final class EdgeClient implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -25,10 +28,16 @@ final class EdgeClient implements AutoCloseable {
             .build();
     private final Supplier<List<URI>> edges;
     private final @Nullable String token;
+    private final @Nullable String cluster;
     private final Deque<URI> untried = new ArrayDeque<>();
+    private @Nullable URI verified;
 
-    /** @param edges is asked again whenever all have failed */
-    EdgeClient(Supplier<List<URI>> edges, @Nullable String token) {
+    /**
+     * @param edges is asked again whenever all have failed
+     * @param cluster null to trust any edge
+     */
+    EdgeClient(Supplier<List<URI>> edges, @Nullable String token, @Nullable String cluster) {
+        this.cluster = cluster;
         this.edges = edges;
         this.token = token;
     }
@@ -39,6 +48,27 @@ final class EdgeClient implements AutoCloseable {
             untried.addAll(edges.get());
         }
         URI edge = untried.pop();
+        boolean isVerified = edge.equals(verified);
+        verified = null;
+        if (!isVerified) {
+            requireOurs(edge);
+        }
+        JsonNode body = get(edge, path);
+        untried.push(edge);
+        verified = edge;
+        return body;
+    }
+
+    /** @throws IOException if it is of another cluster, or does not say */
+    void requireOurs(URI edge) throws IOException, InterruptedException {
+        if (cluster != null
+                && !get(edge, "/v1/cluster").path("cluster").asText().equals(cluster)) {
+            throw new IOException(
+                    "the edge at " + edge + " is of another cluster than the bucket; --edge names another");
+        }
+    }
+
+    private JsonNode get(URI edge, String path) throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(URI.create(edge + path)).timeout(TIMEOUT);
         if (token != null) {
             request.header("Authorization", "Bearer " + token);
@@ -61,7 +91,6 @@ final class EdgeClient implements AutoCloseable {
         } else if (reply.statusCode() != 200) {
             throw new IOException(body.path("error").asText());
         }
-        untried.push(edge);
         return body;
     }
 

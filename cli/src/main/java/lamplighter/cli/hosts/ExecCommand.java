@@ -86,24 +86,30 @@ final class ExecCommand extends OperatorCommand {
     }
 
     /** Nothing runs until the first message, so another edge may be tried. */
-    private WebSocket open(HttpClient http, String target, ExecClient client) throws IOException {
+    private WebSocket open(HttpClient http, String target, ExecClient client) throws IOException, InterruptedException {
         WebSocket.Builder builder = http.newWebSocketBuilder().connectTimeout(TO_OPEN);
         String token = edges.token();
         if (token != null) {
             builder.header("Authorization", "Bearer " + token);
         }
         List<URI> all = edges.edges(this::edgeDirectory);
-        for (URI edge : all) {
-            try {
-                return builder.buildAsync(URI.create(edge.toString().replaceFirst("http", "ws") + target), client)
-                        .join();
-            } catch (CompletionException e) {
-                if (e.getCause() instanceof WebSocketHandshakeException refusal) {
-                    throw new IOException(explain(edge, refusal), e);
+        var failure = new IOException("no edge answers at " + all + "; --edge names another");
+        try (var asker = new EdgeClient(() -> all, token, clusterId())) {
+            for (URI edge : all) {
+                try {
+                    asker.requireOurs(edge);
+                    return builder.buildAsync(URI.create(edge.toString().replaceFirst("http", "ws") + target), client)
+                            .join();
+                } catch (IOException e) {
+                    failure = e;
+                } catch (CompletionException e) {
+                    if (e.getCause() instanceof WebSocketHandshakeException refusal) {
+                        throw new IOException(explain(edge, refusal), e);
+                    }
                 }
             }
         }
-        throw new IOException("no edge answers at " + all + "; --edge names another");
+        throw failure;
     }
 
     private static String explain(URI edge, WebSocketHandshakeException refusal) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import lamplighter.cli.common.EdgeOptions;
 import lamplighter.node.BootClock;
+import lamplighter.operator.OperatorException;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +41,7 @@ final class LogsCommand extends AppCommand {
         if (last != null && (last < 0 || last > 10_000)) {
             throw wrongUsage("--last must be from 0 to 10000");
         }
-        try (var client = new EdgeClient(() -> edges.edges(this::edgeDirectory), edges.token())) {
+        try (var client = new EdgeClient(() -> edges.edges(this::edgeDirectory), edges.token(), clusterIfKnown())) {
             JsonNode page = read(client, last == null ? "" : "?last=" + last);
             // An app that writes faster than it can be read would never come to an end.
             LocalTick enough = BootClock.now().plus(PATIENCE.multipliedBy(2));
@@ -54,6 +55,19 @@ final class LogsCommand extends AppCommand {
             return 1;
         }
         return 0;
+    }
+
+    /** Output is most needed in an outage, when only the operator's word says which edge is right. */
+    private @Nullable String clusterIfKnown() {
+        try {
+            return clusterId();
+        } catch (OperatorException e) {
+            if (!edges.namesAnEdge()) {
+                throw e;
+            }
+            err().println("Warning: the edge may be of another cluster, since " + e.getMessage());
+            return null;
+        }
     }
 
     private JsonNode read(EdgeClient client, String query) throws IOException, InterruptedException {

@@ -46,7 +46,7 @@ abstract class TryingCommand extends DefiningCommand {
                             .valueStream()
                             .map(entry -> (LogsCommand.isTheApps(entry) ? "\n | " : "\n") + LogsCommand.textOf(entry))
                             .collect(Collectors.joining("", "\nIts last lines:", ""));
-        } catch (IOException | IllegalStateException e) {
+        } catch (IOException | IllegalStateException | OperatorException e) {
             return "\nIts output cannot be read: " + e.getMessage();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -56,7 +56,7 @@ abstract class TryingCommand extends DefiningCommand {
 
     private JsonNode read(String path) throws IOException, InterruptedException {
         LocalTick deadline = BootClock.now().plus(PATIENCE);
-        try (var client = new EdgeClient(() -> edges.edges(this::edgeDirectory), edges.token())) {
+        try (var client = new EdgeClient(() -> edges.edges(this::edgeDirectory), edges.token(), clusterId())) {
             while (true) {
                 try {
                     return client.get(path);

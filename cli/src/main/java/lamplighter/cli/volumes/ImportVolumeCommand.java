@@ -28,7 +28,9 @@ final class ImportVolumeCommand extends AppCommand {
     @Mixin
     ConditionOptions conditions = new ConditionOptions();
 
-    @Option(names = "--allow-empty", description = "Accepts an archive with no members, so that the app starts afresh.")
+    @Option(
+            names = "--allow-empty",
+            description = "Accepts an archive with nothing in it, so that the app starts afresh.")
     private boolean allowEmpty;
 
     @Override

@@ -107,6 +107,17 @@ class ArchiveIT {
     }
 
     @Test
+    void aFileWithHolesIsUnpackedRightlyOrNotAtAll() throws Exception {
+        sh(
+                "mkdir data; for name in a b $(printf 'c%.0s' $(seq 120)); do echo $name >data/$name; truncate -s 64K data/$name; done; tar -cSf in.tar data");
+
+        passThrough(Quota.of(1 << 20));
+
+        sh("python3 -m tarfile -e out.tar python; diff -r data python/data");
+        sh("mkdir box; if %s tar -C box -xf out.tar; then diff -r data box/data; fi".formatted(Tools.find("busybox")));
+    }
+
+    @Test
     void aLaterMemberWinsAndAFolderWithNoMemberGoesToItsFirstFilesOwner() throws Exception {
         sh(
                 "mkdir -p data/sub; echo 1 >data/sub/file; tar -cf in.tar --format=ustar --owner=7 --group=8 data/sub/file; echo 22 >data/sub/file;"
@@ -122,6 +133,7 @@ class ArchiveIT {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             :                                                              ; it is empty
             tar -c mistyped || true                                        ; it has no members
+            mkdir none && tar -C none -c .                                 ; it has no members
             tar -cz data                                                   ; it is not a tar archive
             tar -c data/big | head -c 100000                               ; it ends too soon
             tar -c data/file data/big | head -c 1024                       ; it ends too soon

@@ -2,10 +2,14 @@ package lamplighter.node.archive;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.volumes.Upload;
 import lamplighter.protocol.state.app.Definition;
@@ -17,6 +21,7 @@ import lamplighter.volume.tree.Quota;
 
 /** Uploads an archive as it is read. A thread of its own reads and unpacks it, and waits while too many puts are under way. */
 public final class ArchiveUpload implements Upload {
+    private final CheckedInputStream checked;
     private final TarReader archive;
     private final int putsAtOnce;
     private final Definition definition;
@@ -38,7 +43,8 @@ public final class ArchiveUpload implements Upload {
             LongConsumer progress) {
         this.putsAtOnce = putsAtOnce;
         room = new Semaphore(putsAtOnce);
-        archive = new TarReader(in);
+        checked = new CheckedInputStream(in, new CRC32C());
+        archive = new TarReader(checked);
         this.definition = definition;
         this.mayBeEmpty = mayBeEmpty;
         this.protocol = protocol;
@@ -47,9 +53,31 @@ public final class ArchiveUpload implements Upload {
 
     @Override
     public CompletableFuture<Upload.Result> into(Staging staging) {
+        return onItsThread(() -> unpack(staging));
+    }
+
+    /** It guards against a caller's mistake, and nobody gains by a collision. So a checksum will do, which does not slow the import. */
+    @Override
+    public CompletableFuture<String> digest() {
+        return onItsThread(() -> {
+            try {
+                checked.transferTo(OutputStream.nullOutputStream());
+            } catch (IOException e) {
+                throw unusable(e);
+            }
+            return "%08x".formatted(checked.getChecksum().getValue());
+        });
+    }
+
+    private static OperatorException unusable(Exception why) {
+        return new OperatorException(
+                OperatorException.Kind.INVALID,
+                "nothing was changed, since the archive cannot be used: " + why.getMessage());
+    }
+
+    private <T> CompletableFuture<T> onItsThread(Supplier<T> work) {
         return CompletableFuture.supplyAsync(
-                        () -> unpack(staging),
-                        task -> Thread.ofPlatform().daemon().start(task))
+                        work, task -> Thread.ofPlatform().daemon().start(task))
                 .whenCompleteAsync((_, _) -> {}, protocol);
     }
 
@@ -74,9 +102,7 @@ public final class ArchiveUpload implements Upload {
             return new Unpacking(archive, definition.folders(), Quota.of(definition.volumeBytes()), sink)
                     .run(mayBeEmpty);
         } catch (BadArchive | IOException e) {
-            throw new OperatorException(
-                    OperatorException.Kind.INVALID,
-                    "nothing was changed, since the archive cannot be used: " + e.getMessage());
+            throw unusable(e);
         } finally {
             room.acquireUninterruptibly(putsAtOnce);
         }

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
-/** Writes a tar archive in the pax format. A file with holes gets GNU's sparse format 1.0, which bsdtar and Python read too. */
+/** Writes a tar archive in the pax format. A file with holes gets GNU's older sparse header, which bsdtar and Python read too. A tar that
+ * knows no holes, as BusyBox's, stops at that header. With the newer one it would write a file of other bytes, and report success. */
 final class TarWriter {
     private static final int LONGEST_NAME = 100;
     private static final long SECOND = 1_000_000_000;
@@ -22,14 +24,7 @@ final class TarWriter {
     /** Write the bytes of its parts next. */
     void begin(Member member) throws IOException {
         var records = new StringBuilder();
-        boolean isSparse = member.storedBytes() < member.size();
-        byte[] map = isSparse ? mapOf(member) : new byte[0];
-        if (isSparse) {
-            record(records, "GNU.sparse.major", 1);
-            record(records, "GNU.sparse.minor", 0);
-            record(records, "GNU.sparse.name", member.name());
-            record(records, "GNU.sparse.realsize", member.size());
-        } else if (member.name().length() > LONGEST_NAME) {
+        if (member.name().length() > LONGEST_NAME) {
             record(records, "path", member.name());
         }
         if (member.target().length() > LONGEST_NAME) {
@@ -39,15 +34,14 @@ final class TarWriter {
             record(records, "mtime", BigDecimal.valueOf(member.modified(), 9).toPlainString());
         }
         if (!records.isEmpty()) {
-            header("PaxHeader", 'x', records.length(), member);
+            seal(header("PaxHeader", 'x', records.length(), member));
             write(records.toString().getBytes(ISO_8859_1), records.length());
         }
-        header(
-                isSparse ? "GNUSparseFile.0/file" : member.name(),
-                member.kind().flag,
-                map.length + member.storedBytes(),
-                member);
-        write(map, map.length);
+        if (member.storedBytes() < member.size()) {
+            beginSparse(member);
+        } else {
+            seal(header(member.name(), member.kind().flag, member.storedBytes(), member));
+        }
     }
 
     void write(byte[] bytes, int length) throws IOException {
@@ -61,16 +55,30 @@ final class TarWriter {
         out.flush();
     }
 
-    /** GNU tar gives a file its size by an empty part at its end. */
-    private static byte[] mapOf(Member member) {
-        var lines = new StringBuilder().append(member.parts().size() + 1).append('\n');
-        member.parts()
-                .forEach(part -> lines.append(part.offset())
-                        .append('\n')
-                        .append(part.length())
-                        .append('\n'));
-        lines.append(member.size()).append("\n0\n");
-        return Arrays.copyOf(lines.toString().getBytes(ISO_8859_1), lines.length() + Member.padding(lines.length()));
+    /** The header lists the first parts, and further blocks the rest. GNU tar gives a file its size by an empty part at its end. */
+    private void beginSparse(Member member) throws IOException {
+        var parts = new ArrayDeque<>(member.parts());
+        parts.add(new Member.Part(member.size(), 0));
+        byte[] header = header(member.name(), 'S', member.storedBytes(), member);
+        text(header, 257, "ustar  \0");
+        list(parts, header, 386, 4);
+        number(header, 483, 12, member.size());
+        seal(header);
+        while (!parts.isEmpty()) {
+            var block = new byte[Member.BLOCK];
+            list(parts, block, 0, 21);
+            write(block, block.length);
+        }
+    }
+
+    /** Takes up to that many parts. The byte after their room says whether more follow. */
+    private static void list(Deque<Member.Part> parts, byte[] block, int at, int most) {
+        for (int i = 0; i < most && !parts.isEmpty(); i++) {
+            Member.Part part = parts.remove();
+            number(block, at + 24 * i, 12, part.offset());
+            number(block, at + 24 * i + 12, 12, part.length());
+        }
+        block[at + 24 * most] = (byte) (parts.isEmpty() ? 0 : 1);
     }
 
     /** A record begins with its own length, whose digits count too. */
@@ -82,9 +90,8 @@ final class TarWriter {
         records.append(rest.length() + digits).append(rest);
     }
 
-    private void header(String name, char flag, long size, Member member) throws IOException {
+    private static byte[] header(String name, char flag, long size, Member member) {
         var header = new byte[Member.BLOCK];
-        write(header, Member.padding(position));
         text(header, 0, name);
         number(header, 100, 8, member.permissions());
         number(header, 108, 8, member.owner().uid());
@@ -94,6 +101,12 @@ final class TarWriter {
         header[156] = (byte) flag;
         text(header, 157, flag == 'x' ? "" : member.target());
         text(header, 257, "ustar\0" + "00");
+        return header;
+    }
+
+    /** Writes the header, with its checksum, at the next block. */
+    private void seal(byte[] header) throws IOException {
+        write(new byte[Member.BLOCK], Member.padding(position));
         text(header, 148, "%06o\0 ".formatted(Member.checksum(header)));
         write(header, header.length);
     }

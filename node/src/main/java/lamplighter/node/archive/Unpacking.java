@@ -43,6 +43,8 @@ final class Unpacking {
     /** Set last, since each new entry moves a folder's time. */
     private final Map<Folder, Attributes> folderAttributes = new HashMap<>();
 
+    private boolean hasPlacedAny;
+
     Unpacking(TarReader archive, List<String> folders, Quota quota, ObjectSink sink) {
         this.archive = archive;
         this.folders = folders;
@@ -56,13 +58,10 @@ final class Unpacking {
         tree.setQuota(quota);
     }
 
-    /** @param mayBeEmpty whether to take an archive with no member, which is what tar writes when it cannot find its files */
+    /** @param mayBeEmpty whether to take an archive that places nothing, as tar writes when it cannot find its files, or is given an empty folder */
     Upload.Result run(boolean mayBeEmpty) throws IOException, BadArchive {
-        Member first = archive.next();
-        BadArchive.when(
-                first == null && !mayBeEmpty, "it has no members. Add --allow-empty if the app is to start afresh");
         try {
-            for (Member member = first; member != null; member = archive.next()) {
+            for (Member member = archive.next(); member != null; member = archive.next()) {
                 add(member);
             }
             for (var folder : folderAttributes.entrySet()) {
@@ -71,6 +70,9 @@ final class Unpacking {
         } catch (Refusal refusal) {
             throw new IllegalStateException(refusal);
         }
+        BadArchive.when(
+                !hasPlacedAny && !mayBeEmpty,
+                "it has no members in the volume. Add --allow-empty if the app is to start afresh");
         byte[] root = index.cut(sink);
         return new Upload.Result(root, index.objects());
     }
@@ -85,6 +87,7 @@ final class Unpacking {
         } else if (!isFolder && folderPaths.contains(path)) {
             throw new BadArchive(Member.quoted(member.name()) + " must be a folder");
         }
+        hasPlacedAny = true;
         try {
             place(member, parentOf(path, member), path.getLast());
         } catch (Refusal refusal) {

@@ -56,20 +56,25 @@ public final class SettingsEdit {
     /** A refusal changes nothing. */
     public CompletableFuture<Applied> apply(Operator operator) {
         return ClusterSettings.show(operator.context())
-                .thenCompose(now -> checkVolumeBucket(operator, now.roster())
-                        .thenCompose(
-                                _ -> apply(operator, now.roster(), now.catalog().slotLimit())));
+                .thenCompose(now -> checkVolumeBucket(operator, now.id(), now.roster())
+                        .thenCompose(remarks ->
+                                apply(operator, now.roster(), now.catalog().slotLimit(), remarks)));
     }
 
-    /** A mistyped one would be stored with every new volume. */
-    private CompletableFuture<?> checkVolumeBucket(Operator operator, Roster roster) {
+    /** A mistyped one would be stored with every new volume. Completes with warnings. */
+    private CompletableFuture<List<String>> checkVolumeBucket(Operator operator, String cluster, Roster roster) {
         String bucket = volumeBucket;
         if (bucket == null) {
-            return Futures.done();
+            return CompletableFuture.completedFuture(List.of());
         } else if (roster.settings().rehearsal()) {
             throw refusal("a rehearsal keeps its volumes in its own bucket");
         }
         FormatCheck.require(roster, Format.V4, "volume-bucket");
+        return VolumeBucketCheck.run(operator.node(), cluster, bucket)
+                .thenCompose(remarks -> claim(operator, bucket).thenApply(_ -> remarks));
+    }
+
+    private static CompletableFuture<Void> claim(Operator operator, String bucket) {
         return Session.once(operator.context(), session -> VolumeBucketClaim.make(session, bucket))
                 .exceptionally(failure -> {
                     throw refusal("%s must exist, at the same endpoint and for the same credentials: %s"
@@ -89,7 +94,7 @@ public final class SettingsEdit {
         return Optional.ofNullable(volumeBucket).map(Location::parse);
     }
 
-    private CompletableFuture<Applied> apply(Operator operator, Roster roster, int limit) {
+    private CompletableFuture<Applied> apply(Operator operator, Roster roster, int limit, List<String> remarks) {
         var conditions = new RosterConditions(operator.context(), "cluster set", given);
         if (!conditions.isDue(roster)) {
             return finishRepeat(operator, roster, limit);
@@ -103,6 +108,7 @@ public final class SettingsEdit {
             throw refusal(after.objection().orElseThrow());
         }
         var warnings = new ArrayList<>(after.objection().stream().toList());
+        warnings.addAll(remarks);
         if (keys.contains("secret-key") && wanted.secretKey() != null) {
             List<String> without = new SealingKey(wanted.secretKey()).boxesWithout(roster);
             if (!without.isEmpty()) {

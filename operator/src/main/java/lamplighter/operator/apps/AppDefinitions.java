@@ -172,7 +172,8 @@ public final class AppDefinitions {
                             target,
                             context.sender().conditions().request(command).orElse(null),
                             limit)
-                    .runFrom(read);
+                    .runFrom(read)
+                    .thenCompose(defined -> registry.noteMade(app.id(), command).thenApply(_ -> defined));
         });
     }
 

@@ -87,7 +87,9 @@ final class AppSuspension {
                             AppDefinitions.toChange(name, read).ref(),
                             suspends,
                             command)
-                    .runFrom(read);
+                    .runFrom(read)
+                    .thenCompose(defined ->
+                            registry.noteMade(defined.app().id(), command).thenApply(_ -> defined));
         });
     }
 

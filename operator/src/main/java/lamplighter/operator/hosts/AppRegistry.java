@@ -17,6 +17,7 @@ import lamplighter.operator.Progress;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
@@ -82,8 +83,8 @@ public final class AppRegistry {
             return read();
         }
         return edit(checks.namesWith(Stream.of(name)), draft -> {
-                    var _ = checks.earlierResult(draft); // It fails if another change has the id.
-                    Optional<AppId> meant = checks.aimedAt(draft);
+                    Optional<AppId> meant =
+                            checks.earlierResult(draft).map(AppId::new).or(() -> checks.aimedAt(draft));
                     AppRow app = draft.app(name);
                     if (meant.isPresent()) {
                         return meant.get();
@@ -99,6 +100,25 @@ public final class AppRegistry {
                     }
                     return read;
                 }));
+    }
+
+    /**
+     * Ends what {@link #readFor} began. The app's binding knows the change's request id, but other commands look only in the catalog. A release
+     * of format 4 would take this record for none, and aim a repeat afresh.
+     */
+    public CompletableFuture<?> noteMade(AppId app, Object... command) {
+        var checks = new CatalogConditions(changes.conditions(), command);
+        if (checks.request() == null) {
+            return Futures.done();
+        }
+        return writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, draft -> {
+                    if (draft.roster().format() >= Format.V5
+                            && checks.earlierResult(draft).isEmpty()) {
+                        checks.record(draft, app);
+                    }
+                    return true;
+                })
+                .exceptionally(_ -> false); // The change has been made, and its caller must hear so.
     }
 
     private OperatorException deletedSince() {

@@ -15,11 +15,17 @@ public interface Upload {
     /** Completes on the protocol thread, and also fails only once none of its puts is under way. */
     CompletableFuture<Result> into(Staging staging);
 
-    /** Completes with the edit that puts it in place. One that is refused leaves nothing behind. */
+    /** Tells it from another upload under the same request id. It reads whatever {@link #into} has not, and completes on the protocol thread. */
+    default CompletableFuture<String> digest() {
+        return CompletableFuture.completedFuture("");
+    }
+
+    /** Completes with the edit that puts it in place, whose snapshot is named for the digest too. One that is refused leaves nothing behind. */
     default CompletableFuture<VolumeEdit> stage(Staging staging, String undo) {
         return into(staging)
                 .exceptionallyCompose(
                         failure -> staging.abandon().thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-                .thenCompose(result -> staging.finish(result.root(), result.objects(), undo));
+                .thenCompose(result ->
+                        digest().thenCompose(digest -> staging.finish(result.root(), result.objects(), undo + digest)));
     }
 }

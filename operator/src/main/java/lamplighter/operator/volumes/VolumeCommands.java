@@ -1,5 +1,8 @@
 package lamplighter.operator.volumes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +61,7 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
      * @param upload given the definition, which says what the volume may hold
      */
     public CompletableFuture<Optional<String>> replace(Function<Definition, Upload> upload) {
+        var taken = new ArrayList<Upload>(1);
         return change(
                         Retention.UNDO,
                         (app, found, volume, id) -> {
@@ -65,13 +69,29 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                             if (definition.folders().isEmpty()) {
                                 throw VolumeReport.none(name);
                             }
-                            return Replacing.stage(app, found, volume, upload.apply(definition), id)
+                            taken.add(upload.apply(definition));
+                            return Replacing.stage(app, found, volume, taken.getFirst(), id)
                                     .thenCompose(Replacing::finish)
-                                    .thenApply(undo -> undo.orElse(NO_SNAPSHOT));
+                                    .thenCompose(undo -> undo.map(CompletableFuture::completedFuture)
+                                            .orElseGet(() ->
+                                                    taken.getFirst().digest().thenApply(NO_SNAPSHOT::concat)));
                         },
                         "volumes import",
                         name)
-                .thenApply(undo -> Optional.of(undo).filter(_ -> !undo.equals(NO_SNAPSHOT)));
+                .thenCompose(result ->
+                        taken.isEmpty() ? checkRepeat(upload.apply(Definition.NONE), result) : completedFuture(result))
+                .thenApply(undo -> Optional.of(undo).filter(_ -> !undo.startsWith(NO_SNAPSHOT)));
+    }
+
+    /** An archive is known only once it has been read, so its digest ends the stored result, and is no part of the request's. */
+    private static CompletableFuture<String> checkRepeat(Upload upload, String result) {
+        return upload.digest().thenApply(digest -> {
+            if (!result.endsWith(digest)) {
+                throw OperatorException.conflict(
+                        "that request id was used for another archive, so nothing was changed; give each change its own");
+            }
+            return result;
+        });
     }
 
     private interface Change {

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.Writer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.Sealer;
+import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
@@ -20,6 +26,7 @@ import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.volume.Retention;
 import lamplighter.volume.Snapshot;
+import lamplighter.volume.Staging;
 import lamplighter.volume.VolumeId;
 import org.junit.jupiter.api.Test;
 
@@ -229,5 +236,47 @@ class EditsTest extends WithVolumes {
         assertThat(snapshots(SHOP)).isEqualTo(taken.subList(1, 17));
         assertThat(Stream.of(Retention.values()).mapToInt(Retention::kept).sum())
                 .isLessThanOrEqualTo(Snapshot.MOST);
+    }
+
+    @Test
+    void aRequestIdCoversTheArchive() {
+        Context caller =
+                cluster.context.sentBy(new Sender(() -> true, () -> Duration.ZERO, new Conditions(List.of(), "once")));
+        Optional<String> undo = world.await(commands(caller, SHOP).replace(_ -> archiveOf("monday")));
+
+        assertThatThrownBy(() -> world.await(commands(caller, SHOP).replace(_ -> archiveOf("tuesday"))))
+                .hasMessageContaining("another archive");
+        assertThat(world.await(commands(caller, SHOP).replace(_ -> archiveOf("monday"))))
+                .isEqualTo(undo);
+        assertThat(text(SHOP)).isEqualTo("monday");
+    }
+
+    private static Upload archiveOf(String text) {
+        return new Upload() {
+            @Override
+            public CompletableFuture<Result> into(Staging staging) {
+                return uploadOf(text).into(staging);
+            }
+
+            @Override
+            public CompletableFuture<String> digest() {
+                return CompletableFuture.completedFuture(text);
+            }
+        };
+    }
+
+    @Test
+    void theIdOfAChangeToADefinitionServesNoOtherChange() {
+        Context caller =
+                cluster.context.sentBy(new Sender(() -> true, () -> Duration.ZERO, new Conditions(List.of(), "once")));
+        var definitions = new AppDefinitions(caller, new HostChanges(caller), Sealer.NONE);
+        world.await(definitions.set(SHOP, Map.of("env.A", "1")));
+
+        assertThatThrownBy(() -> world.await(new HostChanges(caller).deleteApp(SHOP)))
+                .hasMessageContaining("another change");
+        assertThatThrownBy(() -> world.await(definitions.suspend(SHOP))).hasMessageContaining("another change");
+        assertThatThrownBy(() -> world.await(definitions.set(BLOG, Map.of("env.A", "1"))))
+                .hasMessageContaining("another change");
+        world.await(definitions.set(SHOP, Map.of("env.A", "1")));
     }
 }

@@ -238,8 +238,7 @@ class VolumeBackupTest extends WithVolumes {
 
         assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
         assertThat(cluster.state(SHOP)).isEqualTo("first");
-        assertThat(versions(SHOP).current()).isEqualTo(definition);
-        assertThat(versions(SHOP).latest()).isGreaterThan(latest);
+        assertThat(versions(SHOP).current()).isEqualTo(definition.with(latest + 1, Map.of()));
         assertThat(cluster.restarted).containsOnly(SHOP);
         assertThat(cluster.serving(BLOG)).isSameAs(neighbour);
         assertThat(List.of(text(BLOG), cluster.state(BLOG))).containsOnly("second");
@@ -270,7 +269,7 @@ class VolumeBackupTest extends WithVolumes {
         assertThat(cluster.explain(SHOP).generation()).isGreaterThan(generation);
         assertThat(cluster.state(SHOP)).isEqualTo("first");
         assertThat(cluster.state("sold.example")).isNull();
-        assertThat(versions("back").current()).isEqualTo(definition);
+        assertThat(versions("back").current()).isEqualTo(definition.with(definition.version() + 1, Map.of()));
         assertThat(text("back")).isEqualTo("first of " + SHOP);
     }
 

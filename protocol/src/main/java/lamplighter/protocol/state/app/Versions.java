@@ -341,13 +341,25 @@ public record Versions(
                 suspension);
     }
 
-    /** A backup's versions, in place of these. It counts as a change, so later versions are numbered above both. It neither
-     * suspends nor resumes an app that exists. */
+    /**
+     * A backup's versions, in place of these. Its current one gets a number above all others, since a box runs the highest that it has been
+     * told of. It neither suspends nor resumes an app that exists.
+     */
     public Versions restoredTo(Versions backup, String request) {
-        var outcome = new Outcome(request, Math.max(lastAsked(), backup.lastAsked()) + 1, Ending.APPLIED, null, null);
-        return backup.with(null, List.of(outcome))
-                .withVolume(volume)
-                .withSuspension(suspension == null ? backup.suspension : suspension);
+        long number = Math.max(lastAsked(), backup.lastAsked()) + 1;
+        Definition restored = backup.current.with(number, Map.of());
+        return new Versions(
+                backup.status,
+                restored,
+                backup.earlier,
+                null,
+                List.of(new Outcome(request, number, Ending.APPLIED, null, null)),
+                requireNonNullElse(changed, KeyChanges.NONE).with(current, restored),
+                backup.failure,
+                backup.history,
+                backup.symptoms,
+                volume,
+                suspension == null ? backup.suspension : suspension);
     }
 
     /** The first volume to be stored stands. */
