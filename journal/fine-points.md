@@ -152,10 +152,9 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 |---|---|
 | The silent box comes back | The run is killed, with its output and its files. |
 | The app's generation, definition or volume has changed meanwhile | The same, and the app starts afresh. |
-| The run exits, or abandons a state call, a connection or a lookup | The same, and that counts as no failure. Its start's time limit runs only from its adoption. |
+| The run exits, or abandons a state call, or sends a packet to the outside | The same, and that counts as no failure. Its start's time limit runs only from its adoption. |
 | The heir is short of memory | The run is killed first. No other app sleeps for it. |
 
-- The box cannot see that an app gave up on its database if the app keeps that socket open, or waits for under 200 ms.
 - Nothing starts early while a first heir is awaited, since that may have died of one of the slot's apps.
 
 ### Images

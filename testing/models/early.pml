@@ -23,7 +23,7 @@ bool agentLives = true, knowsClaim, knowsStopped, volumeIsOpen, hasRead, hasGran
 mtype phase = NONE;
 
 /* Its guard, and the messages to and from that */
-bool guardLives = true, isFrozen, askedToOpen, saidReleased;
+bool guardLives = true, isFrozen, askedToOpen, hasCounted, saidReleased;
 
 /* The run, and what the kernel holds for it */
 byte runsGeneration, runsVersion, runsHead;
@@ -121,14 +121,20 @@ end:
 
     /* Its guard */
     :: d_step {
-        guardLives && askedToOpen && executes ->
+        guardLives && askedToOpen && !hasCounted && executes ->
+        if
+#ifndef WITHOUT_A_COUNT_OF_ITS_PACKETS
+        :: hasQueued -> lose()
+#endif
+        :: else -> printf("the guard finds that it has sent nothing\n"); hasCounted = true
+        fi
+    }
+    :: d_step {
+        guardLives && askedToOpen && hasCounted && executes ->
         askedToOpen = false;
         if
 #ifndef WITHOUT_A_LOOK_AT_THE_LEASE
         :: isFrozen -> lose()
-#endif
-#ifndef WITHOUT_A_LOOK_AT_ITS_SOCKETS
-        :: gaveUpPacket -> lose()
 #endif
         :: else ->
             printf("the guard opens the link\n");
@@ -142,7 +148,8 @@ end:
 
     /* The run */
     :: d_step { RUNS && !linkIsOpen && !hasQueued -> printf("it sends a packet\n"); hasQueued = true }
-    :: d_step { RUNS && !linkIsOpen && hasQueued -> printf("it gives up on the network\n"); gaveUpPacket = true }
+    /* Nothing waits between the count and the opening, so a packet that is sent then meets no timeout. */
+    :: d_step { RUNS && !hasCounted && hasQueued -> printf("it gives up on the network\n"); gaveUpPacket = true }
     :: d_step { RUNS && !hasGranted && !hasCalled -> printf("it calls for its state\n"); hasCalled = true }
     :: d_step { RUNS && !hasGranted && hasCalled -> printf("it gives up on its state\n"); gaveUpCall = true }
     :: d_step { RUNS -> printf("it writes a file\n"); hasWritten = true }

@@ -36,23 +36,34 @@ class EarlyRunIT {
     private static final String READ_STATE =
             "wget -Y off -SO- --header \"Authorization: Bearer $LAMPLIGHTER_STATE_TOKEN\" \"$LAMPLIGHTER_STATE_URL\" 2>&1";
 
+    /** It goes on without its database, and leaves the attempt open. */
+    private static final String KEEPS_ITS_SOCKET =
+            "(nc %s 6901 </dev/null; touch /tmp/answered) & sleep 3; [ -e /tmp/answered ] || met=no-answer"
+                    .formatted(OUTSIDE);
+
     /** Each has the name of its run in {@code $run}, and then serves what it has left in {@code $met}. */
     private static final Map<String, String> APPS = Map.of(
+            "talks",
+            "echo output of $run",
             "eager",
-            "echo output of $run; tftp -g -r $run -l /dev/null %s $TFTP 2>/dev/null &".formatted(OUTSIDE),
+            "tftp -g -r $run -l /dev/null %s $TFTP 2>/dev/null &".formatted(OUTSIDE),
             "patient",
             "%s | grep -q HTTP/ && echo state for $run".formatted(READ_STATE),
             "hasty",
             "timeout 3 %s | grep -q HTTP/ || met=no-state".formatted(READ_STATE),
             "dials",
             "timeout 3 nc %s 6901 </dev/null; [ $? = 1 ] || met=no-answer".formatted(OUTSIDE),
+            "keeps",
+            KEEPS_ITS_SOCKET,
+            "keeps-too",
+            KEEPS_ITS_SOCKET,
             "quits",
             "timeout 3 %s | grep -q HTTP/ || exit 1".formatted(READ_STATE),
             "never",
             ":");
 
     /** Each run notes its name there first, and must find those of box a, and none of a run that was lost. */
-    private static final Set<String> WITH_VOLUMES = Set.of("patient", "hasty", "dials");
+    private static final Set<String> WITH_VOLUMES = Set.of("patient", "hasty", "dials", "keeps-too");
 
     /** A run's first, and the box that the bucket named just after it came. */
     private record Datagram(String run, String owner) {}
@@ -130,34 +141,34 @@ class EarlyRunIT {
         for (String app : APPS.keySet()) {
             assertThat(answerOf(app, "b")).isEqualTo(runOf(app) + " fine");
         }
-        String eager = runOf("eager");
+        String talks = runOf("talks");
         heir.awaitLog(
-                        "output of " + eager,
+                        "output of " + talks,
                         "state for " + runOf("patient"),
-                        "app eager was adopted",
+                        "app talks was adopted",
                         "app patient was adopted")
-                .containsSubsequence("app eager started early", "claimed slot", "output of " + eager)
+                .containsSubsequence("app talks started early", "claimed slot", "output of " + talks)
                 .containsSubsequence("app patient started early", "claimed slot", "state for")
                 .containsOnlyOnce("output of")
                 .doesNotContain("app never started early", " failed: ");
         await().atMost(PATIENCE).until(() -> !datagrams.isEmpty());
-        assertThat(datagrams).containsExactly(new Datagram(eager, "b"));
+        assertThat(datagrams).containsExactly(new Datagram(runOf("eager"), "b"));
     }
 
     /** A slow machine may let the lease run out after all. Box b must then own the app before it acts. */
     @Test
     void aFalseAlarmLeavesNoTrace() throws IOException {
-        wakeOnOneOfTwoBoxes(List.of("eager"));
-        String first = answerOf("eager", "a");
+        wakeOnOneOfTwoBoxes(List.of("eager", "talks"));
+        String first = answerOf("talks", "a");
 
         owner.signal("STOP");
         await().atMost(PATIENCE).until(() -> isRunningOn(heir, "httpd"));
         owner.signal("CONT");
 
-        heir.awaitLogPattern("app eager lost its early run|claimed slot");
+        heir.awaitLogPattern("app talks lost its early run|claimed slot");
         if (!heir.log().contains("claimed slot")) {
             await().atMost(PATIENCE).until(() -> !isRunningOn(heir, "httpd"));
-            assertThat(answerOf("eager", "a")).isEqualTo(first);
+            assertThat(answerOf("talks", "a")).isEqualTo(first);
             assertThat(heir.log()).doesNotContain("output of", " failed: ");
         }
         assertThat(datagrams).allMatch(datagram -> datagram.run().startsWith(datagram.owner()));

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import jdk.net.ExtendedSocketOptions;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.runner.network.Destination;
@@ -105,11 +107,13 @@ class RouterIT {
 
     @Test
     void aRunReachesNothingWhileItIsHeldOrShut() throws IOException {
-        Container shop = container(router());
+        Router router = router();
+        Container shop = container(router);
+        Container early = container(router);
+        early.link().setReach(Reach.HELD);
         var nameServer = new InetSocketAddress(Router.NAME_SERVER, 53);
         for (InetSocketAddress peer : List.of(DATABASE, nameServer)) {
-            shop.link().setReach(Reach.HELD);
-            assertThatThrownBy(() -> connect(shop, peer, SILENCE_MILLIS)).isInstanceOf(SocketTimeoutException.class);
+            assertThatThrownBy(() -> connect(early, peer, SILENCE_MILLIS)).isInstanceOf(SocketTimeoutException.class);
             shop.link().setReach(Reach.SHUT);
             assertThatThrownBy(() -> connect(shop, peer, MILLIS)).isInstanceOf(ConnectException.class);
             shop.link().setReach(Reach.OPEN);
@@ -118,39 +122,47 @@ class RouterIT {
     }
 
     @Test
-    void whatAHeldRunHadWrittenArrivesOnceItIsOpened() throws IOException {
+    void whatAHeldRunWritesNeverArrives() throws IOException {
         Container shop = container(router());
         Socket app = connect(shop, DATABASE, MILLIS);
         Socket session = accept();
         shop.link().setReach(Reach.HELD);
         app.getOutputStream().write(7);
+        sh("nft flush ruleset");
+
+        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN)).hasMessageContaining("called the outside");
+
         session.setSoTimeout(SILENCE_MILLIS);
         assertThatThrownBy(session.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
-
-        shop.link().setReach(Reach.OPEN);
-
-        session.setSoTimeout(MILLIS);
-        assertThat(session.getInputStream().read()).isEqualTo(7);
     }
 
     /** A datagram is never sent again, so it can only have waited. */
     @Test
-    void aHeldRunsPacketsWaitThroughAFlushAndLeaveWhenItIsOpened() throws IOException {
+    void aPacketThatIsSentAsTheRunIsLetOutWaitsAndLeaves() throws IOException {
         Container shop = container(router());
         DatagramSocket metrics =
                 keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
         var packet = new DatagramPacket(new byte[8], 8);
         shop.link().setReach(Reach.HELD);
-        keep(shop.network().inside(DatagramChannel::open)).send(ByteBuffer.allocate(3), DATABASE);
-        sh("nft flush ruleset");
-        metrics.setSoTimeout(SILENCE_MILLIS);
-        assertThatThrownBy(() -> metrics.receive(packet)).isInstanceOf(SocketTimeoutException.class);
 
-        shop.link().setReach(Reach.OPEN);
+        shop.link().setReach(Reach.OPEN, sending(shop, false));
 
         metrics.setSoTimeout(MILLIS);
         metrics.receive(packet);
         assertThat(packet.getLength()).isEqualTo(3);
+    }
+
+    /** A look at the lease, during which the run sends a datagram. */
+    private BooleanSupplier sending(Container from, boolean hasLapsed) throws IOException {
+        DatagramChannel channel = keep(from.network().inside(DatagramChannel::open));
+        return () -> {
+            try {
+                channel.send(ByteBuffer.allocate(3), DATABASE);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return hasLapsed;
+        };
     }
 
     @Test
@@ -159,9 +171,9 @@ class RouterIT {
         DatagramSocket metrics =
                 keep(world.inside(DatagramChannel::open)).bind(DATABASE).socket();
         shop.link().setReach(Reach.HELD);
-        keep(shop.network().inside(DatagramChannel::open)).send(ByteBuffer.allocate(3), DATABASE);
 
-        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN, () -> true)).hasMessageContaining("lapsed");
+        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN, sending(shop, true)))
+                .hasMessageContaining("lapsed");
 
         metrics.setSoTimeout(SILENCE_MILLIS);
         assertThatThrownBy(() -> metrics.receive(new DatagramPacket(new byte[8], 8)))
@@ -169,49 +181,40 @@ class RouterIT {
     }
 
     @Test
-    void aHeldRunIsSeenToGiveUpAConnectionOrALookup() throws IOException {
+    void aHeldRunThatConnectsIsNotLetOutThoughItKeepsItsSocket() throws IOException {
         Container shop = container(router());
         shop.link().setReach(Reach.HELD);
+        assertThat(shop.link().hasCalledOut()).isFalse();
         SocketChannel connection = keep(shop.network().inside(SocketChannel::open));
         connection.configureBlocking(false);
         connection.connect(DATABASE);
-        DatagramChannel lookup = keep(shop.network().inside(DatagramChannel::open));
-        lookup.send(ByteBuffer.allocate(3), new InetSocketAddress(Router.NAME_SERVER, 53));
 
-        for (Closeable attempt : List.of(connection, lookup)) {
-            assertThat(shop.link().hasGivenUp()).isFalse();
-            assertThat(shop.link().hasGivenUp()).isFalse();
-            attempt.close();
-            assertThat(shop.link().hasGivenUp()).isTrue();
-        }
+        assertThat(shop.link().hasCalledOut()).isTrue();
+        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN)).hasMessageContaining("called the outside");
     }
 
     @Test
-    void oneThatHasGivenUpSinceTheLastLookIsNotLetOut() throws IOException {
+    void norIsOneThatGivesUpALookupAtOnce() throws IOException {
         Container shop = container(router());
         shop.link().setReach(Reach.HELD);
-        try (SocketChannel connection = shop.network().inside(SocketChannel::open)) {
-            connection.configureBlocking(false);
-            connection.connect(DATABASE);
-            assertThat(shop.link().hasGivenUp()).isFalse();
+        try (DatagramChannel lookup = shop.network().inside(DatagramChannel::open)) {
+            lookup.send(ByteBuffer.allocate(3), new InetSocketAddress(Router.NAME_SERVER, 53));
         }
 
-        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN)).hasMessageContaining("gave up");
+        assertThatThrownBy(() -> shop.link().setReach(Reach.OPEN)).hasMessageContaining("called the outside");
     }
 
     @Test
-    void aConnectionThatIsAnsweredWasNotGivenUp() throws IOException {
+    void itsOwnLoopbackAndWhatFollowsTheOpeningDoNotCount() throws IOException {
         Container shop = container(router());
         shop.link().setReach(Reach.HELD);
-        SocketChannel connection = keep(shop.network().inside(SocketChannel::open));
-        connection.configureBlocking(false);
-        connection.connect(DATABASE);
-        assertThat(shop.link().hasGivenUp()).isFalse();
+        keep(shop.network().inside(DatagramChannel::open))
+                .send(ByteBuffer.allocate(3), new InetSocketAddress("127.0.0.1", 9));
 
         shop.link().setReach(Reach.OPEN);
 
-        accept();
-        assertThat(shop.link().hasGivenUp()).isFalse();
+        connect(shop, DATABASE, MILLIS);
+        assertThat(shop.link().hasCalledOut()).isFalse();
     }
 
     @Test

@@ -60,7 +60,7 @@ final class GuardedRun implements LiveRun {
 
     private static final Duration DAEMON_LOOK_GAP = Duration.ofSeconds(5);
 
-    /** A held run's timeouts that are shorter than this may go unseen. */
+    /** A held run that has called out is ended this soon, so that its volume is loaded again before the claim. */
     private static final Duration HELD_LOOK_GAP = Duration.ofMillis(200);
 
     private static final Duration BEGIN_LOOK_GAP = Duration.ofMillis(20);
@@ -189,20 +189,20 @@ final class GuardedRun implements LiveRun {
 
     /** Also while its opening waits for the kernel. */
     private void watchWhileHeld() {
-        endIfItGaveUp();
+        endIfItCalledOut();
         if (!released.isDone()) {
             thread.after(HELD_LOOK_GAP, this::watchWhileHeld);
         }
     }
 
-    /** It has met a failure that a start at the right time would not have met, and might go on without its database. */
-    private void endIfItGaveUp() {
+    /** It may meet a failure that a start at the right time would not have met, and go on without its database. */
+    private void endIfItCalledOut() {
         try {
-            if (network != null && !released.isDone() && network.hasGivenUp()) {
-                ended(Ending.interrupted("it gave up waiting for the network"));
+            if (network != null && !released.isDone() && network.hasCalledOut()) {
+                ended(Ending.interrupted(OwnNetwork.CALLED_OUT));
             }
         } catch (IOException e) {
-            ended(Ending.interrupted("its sockets could not be listed: " + e.getMessage()));
+            ended(Ending.interrupted("its packets could not be counted: " + e.getMessage()));
         }
     }
 

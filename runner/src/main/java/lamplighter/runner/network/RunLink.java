@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * One container's link to the {@link Router}. Its group there says what becomes of its packets, so one message to the kernel opens or cuts it.
  * It holds the container's namespace open, for the sake of the sockets that outlast the run.
  *
- * <p>The group alone would hold a run by dropping its packets, and the run would then wait for its next try. So a held container is
- * also made to forget its next hop. Its own kernel queues the packets, and sends them as soon as it is told the hop again.
+ * <p>A held run that has sent a packet is never let out, since it may have given up on its peer unseen. The group alone would drop a
+ * packet that comes between that check and the opening, which waits for a lock. So a held container is also made to forget its next hop.
+ * Its own kernel queues such a packet, and sends it as soon as it is told the hop again.
  */
 public final class RunLink implements OwnNetwork {
     /** A link in no other group passes nothing. */
@@ -34,7 +35,8 @@ public final class RunLink implements OwnNetwork {
     private final int indexInside;
     private final InetAddress address;
     private final SystemCall.Descriptor namespace;
-    private final WaitingSockets waiting;
+    private final Object lettingOut = new Object();
+    private volatile long sentBeforeHold;
     private int group = HELD;
     private volatile boolean isQueueing;
     private volatile boolean isOver;
@@ -54,7 +56,6 @@ public final class RunLink implements OwnNetwork {
         this.address = address;
         this.indexInside = indexInside;
         this.namespace = namespace;
-        waiting = new WaitingSockets(namespace);
     }
 
     /** A link that is cut stays so. */
@@ -70,6 +71,7 @@ public final class RunLink implements OwnNetwork {
             if (isQueueing) {
                 letOut(mayNotAct);
             } else {
+                sentBeforeHold = SentPackets.count(namespace);
                 isQueueing = true;
             }
             try (var own = NetworkNamespace.inside(namespace, Links::new)) {
@@ -82,11 +84,11 @@ public final class RunLink implements OwnNetwork {
         }
     }
 
-    /** No look at its sockets may follow, since one that is answered waits no more either. */
+    /** No look at its count may follow, since what it sends from then on is sent rightly. */
     private void letOut(BooleanSupplier mayNotAct) throws IOException {
-        synchronized (waiting) {
-            if (hasGivenUp()) {
-                throw new IOException("it gave up waiting for the network");
+        synchronized (lettingOut) {
+            if (hasCalledOut()) {
+                throw new IOException(CALLED_OUT);
             } else if (mayNotAct.getAsBoolean()) {
                 throw new IOException("the lease had lapsed when it was to be let out");
             }
@@ -96,9 +98,9 @@ public final class RunLink implements OwnNetwork {
     }
 
     @Override
-    public boolean hasGivenUp() throws IOException {
-        synchronized (waiting) {
-            return isQueueing && waiting.oneWasGivenUp();
+    public boolean hasCalledOut() throws IOException {
+        synchronized (lettingOut) {
+            return isQueueing && SentPackets.count(namespace) != sentBeforeHold;
         }
     }
 

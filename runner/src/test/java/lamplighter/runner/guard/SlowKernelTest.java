@@ -30,7 +30,7 @@ class SlowKernelTest implements OwnNetwork, Connections {
     private final ProtocolThread thread = new ProtocolThread("runs");
     private final Semaphore kernel = new Semaphore(0);
     private final AtomicBoolean isFrozen = new AtomicBoolean();
-    private final AtomicBoolean hasGivenUp = new AtomicBoolean();
+    private final AtomicBoolean hasCalledOut = new AtomicBoolean();
     private final List<ToAgent> news = new CopyOnWriteArrayList<>();
     private final List<String> steps = new CopyOnWriteArrayList<>();
     private final Run run = new Run(1, "0".repeat(32), "shop", 1, Map.of(), RunSpec.NONE).withReach(Reach.HELD);
@@ -109,10 +109,10 @@ class SlowKernelTest implements OwnNetwork, Connections {
     }
 
     @Test
-    void aRunThatGivesUpWhileTheKernelIsAwaitedIsEnded() throws Exception {
+    void aRunThatCallsOutWhileTheKernelIsAwaitedIsEnded() throws Exception {
         beginToOpen();
 
-        hasGivenUp.set(true);
+        hasCalledOut.set(true);
 
         eventually("it has ended", live.released()::isDone);
         assertThat(live.released()).isCompletedWithValue(false);
@@ -154,8 +154,8 @@ class SlowKernelTest implements OwnNetwork, Connections {
     }
 
     @Override
-    public boolean hasGivenUp() {
-        return hasGivenUp.get();
+    public boolean hasCalledOut() {
+        return hasCalledOut.get();
     }
 
     @Override
