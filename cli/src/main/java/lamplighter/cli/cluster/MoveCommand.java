@@ -73,7 +73,8 @@ final class MoveCommand extends FoundingCommand {
                 .put("objects", result.objects());
         result.silent().forEach(json.putArray("silent")::add);
         String text = "The cluster has moved. Give commands, and each node's next start: " + address.flags()
-                + "\nKeep the old bucket until every node has logged bucket_moved or been stopped.";
+                + "\nKeep the old bucket until every node has logged bucket_moved or been stopped."
+                + "\nMake a new backup: earlier ones name the old bucket as their own.";
         report(
                 json,
                 result.silent().isEmpty()

@@ -224,6 +224,11 @@ public final class Doctor {
             throw new Unfit(
                     "the lifecycle rule for the prefix '" + found.losesObjects().getFirst()
                             + "' expires or archives the cluster's objects; remove it, or use another prefix");
+        } else if (found.isVersioned() && !found.keepsOldVersions()) {
+            return Finding.warning(
+                    "lifecycle",
+                    "versioning is on, and S3 may keep a day's old versions for two. Each save of a volume makes a version, so one"
+                            + " busy volume can have millions, and S3 then throttles the whole bucket. Keep volumes in a volume-bucket without versioning");
         }
         return found.keepsOldVersions()
                 ? Finding.warning(

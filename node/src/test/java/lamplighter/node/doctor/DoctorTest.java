@@ -45,7 +45,7 @@ class DoctorTest {
         }
     };
 
-    private Retention retention = new Retention(false, List.of());
+    private Retention retention = new Retention(false, false, List.of());
     private boolean isMinio;
     private boolean isIdentified = true;
 
@@ -145,12 +145,17 @@ class DoctorTest {
 
     @Test
     void versionsThatPileUpDrawAWarningAndARuleThatExpiresBindingsFails() {
-        retention = new Retention(true, List.of());
+        retention = new Retention(true, true, List.of());
         assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), Clock.systemUTC()))
                 .anyMatch(each ->
                         each.verdict() == Verdict.WARNING && each.detail().contains("versioning"));
 
-        retention = new Retention(false, List.of("prod/"));
+        retention = new Retention(true, false, List.of());
+        assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), Clock.systemUTC()))
+                .anyMatch(each ->
+                        each.verdict() == Verdict.WARNING && each.detail().contains("busy volume"));
+
+        retention = new Retention(false, false, List.of("prod/"));
         assertThat(examine(new FlawedBucket(scheduler, Flaw.NONE), Clock.systemUTC()))
                 .anyMatch(each ->
                         each.verdict() == Verdict.FAILED && each.detail().contains("'prod/'"));

@@ -62,8 +62,33 @@ public final class AppConditions {
                         .orElseGet(() -> Fanout.each(apps, 1, app -> checkVersion(context, changes.conditions(), app))
                                 .thenCompose(_ -> change.get())
                                 .thenCompose(result ->
-                                        changes.recordResult(result, command).thenApply(_ -> result))));
+                                        changes.recordResult(result, command).thenApply(_ -> result))
+                                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof MadeMeanwhile
+                                        ? once(context, apps, change, command)
+                                        : CompletableFuture.failedFuture(failure))));
     }
+
+    /**
+     * Within {@link #once}, before the first write: completes with the plan of the request's first call, so that a repeat does not choose
+     * afresh (rule 21). Fails if that call found another app under the name.
+     *
+     * @param plan text with no space
+     */
+    public static CompletableFuture<String> fix(Context context, AppRow app, String plan, Object... command) {
+        String prefix = app.id() + ",";
+        return new HostChanges(context).fixPlan(prefix + plan, command).thenApply(stored -> {
+            if (stored.isEmpty()) {
+                throw new MadeMeanwhile();
+            } else if (!stored.get().startsWith(prefix)) {
+                throw OperatorException.conflict(
+                        "this request was for an app %s which has been deleted since".formatted(app.name()));
+            }
+            return stored.get().substring(prefix.length());
+        });
+    }
+
+    /** A repeat has stored the result. */
+    private static final class MadeMeanwhile extends RuntimeException {}
 
     /** For the read by which a change fixes its target. */
     public static AppRow checkId(Context context, AppRow app) {

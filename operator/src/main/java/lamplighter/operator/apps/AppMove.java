@@ -66,18 +66,18 @@ public final class AppMove {
      */
     public static CompletableFuture<Result> run(
             Context context, String name, @Nullable String to, Duration limit, Progress progress) {
+        Object[] command = {"apps move", name, Objects.toString(to, "")};
         return AppConditions.once(
                         context,
                         List.of(name),
-                        () -> moveTo(context, name, to, limit, progress).thenApply(Result::stored),
-                        "apps move",
-                        name,
-                        Objects.toString(to, ""))
+                        () -> moveTo(context, name, to, limit, progress, command)
+                                .thenApply(Result::stored),
+                        command)
                 .thenApply(Result::parse);
     }
 
     private static CompletableFuture<Result> moveTo(
-            Context context, String name, @Nullable String to, Duration limit, Progress progress) {
+            Context context, String name, @Nullable String to, Duration limit, Progress progress, Object[] command) {
         var changes = new HostChanges(context);
         return Session.once(
                 context,
@@ -99,13 +99,29 @@ public final class AppMove {
                                                                 .constraint(),
                                                         placed.box(),
                                                         progress))
-                                        .thenCompose(box -> session.within(
+                                        .thenCompose(box -> AppConditions.fix(
+                                                context,
+                                                app,
+                                                new Result(app.slot(), placed.box(), box).stored(),
+                                                command))
+                                        .thenApply(plan -> stillMeant(Result.parse(plan), placed, name))
+                                        .thenCompose(plan -> session.within(
                                                         limit,
                                                         "%s has not reached %s within %s, but may be on its way; see 'lamplighter apps show %s'"
-                                                                .formatted(name, box, Spans.text(limit), name),
+                                                                .formatted(name, plan.to(), Spans.text(limit), name),
                                                         () -> new AppMove(session, changes, true, true)
-                                                                .move(app, placed, box))
-                                                .thenApply(slot -> new Result(slot, placed.box(), box))))));
+                                                                .move(app, placed, plan.to()))
+                                                .thenApply(slot -> new Result(slot, plan.from(), plan.to()))))));
+    }
+
+    /** The request's first call may have moved the app already, and somebody else may have moved it on. */
+    private static Result stillMeant(Result plan, Placed now, String name) {
+        String box = now.box();
+        if (box != null && plan.from() != null && !box.equals(plan.from()) && !box.equals(plan.to())) {
+            throw OperatorException.conflict(
+                    "app %s has gone to %s since this request was first made, and is left there".formatted(name, box));
+        }
+        return plan;
     }
 
     /**

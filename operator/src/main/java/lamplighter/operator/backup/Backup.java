@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -66,6 +68,10 @@ public final class Backup {
 
     private final SortedSet<Integer> wentBack = new TreeSet<>();
     private long highest;
+
+    /** The defined apps that had no state by the time that their slots were read. A restore may bring one back before the backup ends. */
+    private final Set<AppId> wereDeleted = new HashSet<>();
+
     private int slotsDone;
 
     private Backup(Context outer, Session session, @Nullable BucketAddress origin, Archive archive, Progress progress) {
@@ -172,7 +178,7 @@ public final class Backup {
         }
         SlotApps.of(first, _ -> true)
                 .forEach(slot -> slot.apps().stream()
-                        .filter(app -> !app.isBeingCreated())
+                        .filter(app -> !app.isBeingCreated() && !wereDeleted.contains(app.id()))
                         .forEach(app -> newcomers.remove(app.id())));
         var states = new HashMap<AppId, SavedState>();
         return Fanout.each(
@@ -211,7 +217,12 @@ public final class Backup {
                                 .toList(),
                         1,
                         app -> follow(app, catalog, contents.binding(), contents.stateOf(app.id()))
-                                .thenAccept(state -> states.put(app.id(), asKept(app, state)))))
+                                .thenAccept(state -> {
+                                    if (app.defined() && state.isNone()) {
+                                        wereDeleted.add(app.id());
+                                    }
+                                    states.put(app.id(), asKept(app, state));
+                                })))
                 .thenRun(() -> {
                     writer.slot(slot.slot(), states);
                     volumes.note(states);

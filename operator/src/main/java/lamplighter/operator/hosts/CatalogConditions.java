@@ -69,18 +69,23 @@ final class CatalogConditions {
     }
 
     /** For a change that the app's binding decides. That goes with the app, and a repeat must not reach the next one of its name. */
-    void aim(CatalogDraft draft, AppId app) {
-        record(draft, UNDECIDED + app);
+    void aim(CatalogDraft draft, Object plan) {
+        record(draft, UNDECIDED + plan);
     }
 
     Optional<AppId> aimedAt(CatalogDraft draft) {
+        return plan(draft).map(AppId::new);
+    }
+
+    /** What the request's first call has fixed, with no space. */
+    Optional<String> plan(CatalogDraft draft) {
         return request.stream()
                 .flatMap(own -> draft.rows(RequestRow.nameOf(own)).stream())
                 .flatMap(row -> row instanceof RequestRow begun && is(begun.request())
                         ? Stream.of(begun.result())
                         : Stream.empty())
                 .filter(result -> result.startsWith(UNDECIDED) && !result.equals(UNDECIDED))
-                .map(result -> new AppId(result.substring(UNDECIDED.length())))
+                .map(result -> result.substring(UNDECIDED.length()))
                 .findAny();
     }
 

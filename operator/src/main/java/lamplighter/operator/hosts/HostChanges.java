@@ -378,6 +378,25 @@ public final class HostChanges {
                 : writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, checks::earlierResult);
     }
 
+    /**
+     * For a command of several writes: completes with the plan that the first call with its request id has stored, which may be this one.
+     * Empty if a repeat has ended meanwhile.
+     *
+     * @param plan text with no space
+     */
+    public CompletableFuture<Optional<String>> fixPlan(String plan, Object... command) {
+        var checks = new CatalogConditions(conditions, command);
+        return conditions.requestId() == null
+                ? completedFuture(Optional.of(plan))
+                : writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, draft -> {
+                    if (checks.earlierResult(draft).isEmpty()
+                            && checks.plan(draft).isEmpty()) {
+                        checks.aim(draft, plan);
+                    }
+                    return checks.plan(draft);
+                });
+    }
+
     /** Stores the request id of a command that no write of the catalog decides. */
     public CompletableFuture<?> recordResult(String result, Object... command) {
         var checks = new CatalogConditions(conditions, command);

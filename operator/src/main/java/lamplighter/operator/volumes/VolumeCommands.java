@@ -111,7 +111,8 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                     var app = new AppAtHand(session, changes, name, null);
                     return app.read().thenCompose(found -> {
                         check(session, found);
-                        return app.volumeOr(found, app.newVolume(found))
+                        return AppConditions.fix(context, found.row(), "", command)
+                                .thenCompose(_ -> app.volumeOr(found, app.newVolume(found)))
                                 .thenCompose(
                                         volume -> change.make(app, found, volume, kind.id(unique.substring(0, 12))))
                                 .exceptionallyCompose(failure -> unlessDeleted(app, failure));

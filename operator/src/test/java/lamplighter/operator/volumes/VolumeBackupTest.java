@@ -10,12 +10,14 @@ import java.io.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.backup.AppRestore;
+import lamplighter.operator.backup.ArchiveInMemory;
 import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.backup.Restore;
@@ -23,6 +25,7 @@ import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.operator.status.AppReport;
+import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
@@ -30,6 +33,7 @@ import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.volume.Ending;
 import lamplighter.volume.ObjectId;
@@ -329,5 +333,30 @@ class VolumeBackupTest extends WithVolumes {
                 .hasMessageContaining("the app lives, as " + SHOP);
 
         assertThat(cluster.state(SHOP)).isEqualTo("second");
+    }
+
+    @Test
+    void anAppThatIsDeletedAndBroughtBackDuringABackupIsInItWhole() {
+        backUp();
+        var beforeItsSlot = new HeldCalls(world.context("slow"));
+        var beforeTheEnd = new HeldCalls(beforeItsSlot.context());
+        beforeItsSlot.hold("get " + Binding.key(cluster.routed(SHOP).app().slot()));
+        beforeTheEnd.hold("get " + new VolumeId(volumeOf(BLOG).id()).headKey());
+        var second = new ArchiveInMemory(new TreeMap<>());
+        var backup = Backup.run(beforeTheEnd.context(), second, Progress.NONE);
+
+        world.runUntil(beforeItsSlot::holdsAny);
+        world.await(cluster.changes.deleteApp(SHOP));
+        beforeItsSlot.release();
+        world.runUntil(beforeTheEnd::holdsAny);
+        restoreApp(SHOP);
+        beforeTheEnd.release();
+        world.await(backup);
+
+        TestCluster other = emptyBucket();
+        other.world.await(Restore.of(second, Progress.NONE)
+                .checkingKeys(false)
+                .run(other.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
+        assertThat(text(other, SHOP)).isEqualTo("first of " + SHOP);
     }
 }

@@ -14,7 +14,7 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
  *     of deleted ones; or Object Lock keeps the rules from it
  * @param losesObjects the prefixes of the rules that expire or archive current objects
  */
-public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
+public record Retention(boolean isVersioned, boolean keepsOldVersions, List<String> losesObjects) {
     /** A slot that commits without a pause makes 770,000 versions a day, and S3 throttles a key that has millions. */
     public static final int MOST_NONCURRENT_DAYS = 1;
 
@@ -37,9 +37,10 @@ public record Retention(boolean keepsOldVersions, List<String> losesObjects) {
                 && covering.stream()
                         .anyMatch(rule -> text(rule, "Expiration", "ExpiredObjectDeleteMarker")
                                 .equals("true"));
+        boolean isVersioned = text(document(versioning), "Status").equals("Enabled");
         return new Retention(
-                text(document(versioning), "Status").equals("Enabled")
-                        && (!expiresVersions || locksForLong(document(lock))),
+                isVersioned,
+                isVersioned && (!expiresVersions || locksForLong(document(lock))),
                 rules.stream()
                         .filter(Retention::removesCurrentObjects)
                         .map(Retention::prefix)

@@ -143,7 +143,7 @@ final class OrderRunner {
                         ownership.context().scheduler(),
                         ownership.pages().writeBack(holding.binding(), app),
                         _ -> done.run());
-            case Order.Restart(AppId _, String _, Order.Lull(AppId id, boolean urgent)) ->
+            case Order.Restart(AppId _, String _, Order.Lull(AppId id, boolean urgent), boolean _) ->
                 ifHeld(id, done, app -> awaitLull(order, app, urgent, done));
             case Order.Restart restart -> {
                 holding.faults().mended(restart.app(), holding.binding());

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaits earlier owners that may still have been riding out an outage when the slot was claimed
  * @param declined apps that were too busy for the last {@link Order.Lull} that was asked of them
  * @param unprepared the last few orders to prepare an app that have failed, in this generation
+ * @param restarted the requests of the last few restarts that callers may repeat
  */
 public record Binding(
         int slot,
@@ -71,6 +73,7 @@ public record Binding(
         List<AppId> declined,
 
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Order.Unprepared> unprepared,
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> restarted,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         SortedMap<AppId, FailedStarts> failedStarts,
@@ -103,6 +106,7 @@ public record Binding(
                 null,
                 "first placed",
                 now,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

@@ -21,12 +21,16 @@ public final class BindingEdit {
     /** An operator looks for its answer about every second. */
     private static final int UNPREPARED_KEPT = 8;
 
+    /** Each is needed only until the catalog has its result, and every commit carries them all. */
+    private static final int RESTARTS_KEPT = 8;
+
     private final Binding base;
     private final long sequence;
     private final String write;
     private final List<Order> orders;
     private final List<AppId> declined;
     private final List<Order.Unprepared> unprepared;
+    private final List<String> restarted;
     private final SortedMap<AppId, FailedStarts> failedStarts;
 
     private long generation;
@@ -49,6 +53,7 @@ public final class BindingEdit {
         orders = new ArrayList<>(base.orders());
         declined = new ArrayList<>(base.declined());
         unprepared = new ArrayList<>(base.unprepared());
+        restarted = new ArrayList<>(base.restarted());
         failedStarts = new TreeMap<>(base.failedStarts());
         generation = base.generation();
         claims = base.claims();
@@ -83,6 +88,9 @@ public final class BindingEdit {
                 declined.stream().distinct().toList(),
                 unprepared.stream()
                         .skip(Math.max(0, unprepared.size() - UNPREPARED_KEPT))
+                        .toList(),
+                restarted.stream()
+                        .skip(Math.max(0, restarted.size() - RESTARTS_KEPT))
                         .toList(),
                 failedStarts,
                 suspicion,
@@ -223,9 +231,13 @@ public final class BindingEdit {
                     }
                 }
                 case Order.Stop stop -> fences = fences.leaving(stop.app(), stop.version());
-                case Order.Restart(AppId _, String _, Order.Lull(AppId app, boolean _)) -> declined.remove(app);
+                case Order.Restart(AppId _, String _, Order.Lull(AppId app, boolean _), boolean _) ->
+                    declined.remove(app);
                 // New code may start where the old did not.
                 case Order.Restart restart -> {
+                    if (restart.isRemembered()) {
+                        restarted.add(restart.request());
+                    }
                     failedStarts.remove(restart.app());
                     suspicion = suspicion.holding(restart.app(), null);
                 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SortedSet;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
@@ -67,8 +68,18 @@ public sealed interface Order {
      * Ends the app's run. The request is unique, so that one which is asked for during another is not taken for it.
      *
      * @param lull if present, only that is asked for, and the id is no app's. So an owner that does not know of lulls answers at once.
+     * @param isRemembered whether the binding is to {@linkplain Binding#restarted keep} the request, for a caller who may repeat it
      */
-    record Restart(AppId app, String request, @Nullable Lull lull) implements Order {
+    record Restart(
+            AppId app,
+            String request,
+            @Nullable Lull lull,
+            @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isRemembered)
+            implements Order {
+        public Restart(AppId app, String request, @Nullable Lull lull) {
+            this(app, request, lull, false);
+        }
+
         public Restart(AppId app, String request) {
             this(app, request, null);
         }
