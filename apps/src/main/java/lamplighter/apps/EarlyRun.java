@@ -8,6 +8,7 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.volume.Excuse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,7 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
         withVolume(LoadedVolume::hold);
         String path = box.habitsOf(notice.definition()).readyPath();
         check = path == null ? null : new ReadyCheck(run, path, host.traffic());
-        start = new Start(run, Urgency.ORPHAN, host, this::endStart);
+        start = new Start(run, Urgency.ORPHAN, Excuse.none(), host, this::endStart);
         listenWait = new ListenWait(host, run, check, false, this);
         host.events().startedEarly(notice.app().name());
         return true;

@@ -2,15 +2,19 @@ package lamplighter.apps;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.volume.Excuse;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a hung run from a slow one (rule 15). A run is hung when, for the whole timeout, it has answered nothing though
  * it had two requests or more, and one of them has been given up.
+ *
+ * <p>The time in which it waits for its volume does not count (rule 29).
  *
  * <p>An app that serves only long polls looks the same. So half way through, the box sends {@code GET /} itself, and
  * any answer but 502 clears the app. One long job alone on a server with one thread is never judged.
@@ -24,7 +28,9 @@ final class HangDetector {
     private final Duration timeout;
     private final Scheduler traffic;
     private final BooleanSupplier mayBeReplying;
+    private final Supplier<Excuse> excuses;
     private final Runnable hung;
+    private Excuse excuse = Excuse.none();
     private int unanswered;
     private boolean givenUp;
     private LocalTick silentSince = LocalTick.LONG_AGO;
@@ -37,7 +43,14 @@ final class HangDetector {
      * @param timeout zero never to judge
      * @param mayBeReplying whether it has a reply under way whose pieces this agent does not see
      */
-    HangDetector(AppRun run, Duration timeout, Scheduler traffic, BooleanSupplier mayBeReplying, Runnable hung) {
+    HangDetector(
+            AppRun run,
+            Duration timeout,
+            Scheduler traffic,
+            BooleanSupplier mayBeReplying,
+            Supplier<Excuse> excuses,
+            Runnable hung) {
+        this.excuses = excuses;
         this.mayBeReplying = mayBeReplying;
         this.run = run;
         this.timeout = timeout;
@@ -49,6 +62,7 @@ final class HangDetector {
         latest = request;
         if (unanswered++ == 0) {
             silentSince = request.since();
+            excuse = excuses.get();
             if (nextLook == null && timeout.isPositive()) {
                 lookLater();
             }
@@ -75,7 +89,11 @@ final class HangDetector {
     /** For how long it has been silent, once the box's own request has gone unanswered too. */
     @Nullable
     Duration suspectFor() {
-        return probeUnanswered ? traffic.now().since(silentSince) : null;
+        return probeUnanswered ? silentFor() : null;
+    }
+
+    private Duration silentFor() {
+        return Spans.max(Duration.ZERO, traffic.now().since(silentSince).minus(excuse.soFar()));
     }
 
     private void lookLater() {
@@ -87,7 +105,7 @@ final class HangDetector {
         if (latest == null) {
             return;
         }
-        Duration silent = traffic.now().since(silentSince);
+        Duration silent = silentFor();
         if (!latest.isAllowed() || mayBeReplying.getAsBoolean()) {
             clear();
             return;

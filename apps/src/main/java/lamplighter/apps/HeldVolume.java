@@ -34,8 +34,6 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** Each costs a write of the binding. It bounds what a head can lose unseen when no beat or edge tells the heir. */
     private static final Duration RECORD_EVERY = Duration.ofMinutes(10);
 
-    private static final Duration STUCK_AFTER = Duration.ofSeconds(10);
-
     /** How an opening went. */
     sealed interface Opening {
         record Open(LoadedVolume volume) implements Opening {}
@@ -250,7 +248,11 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** About once a second. */
     void tend(Definition version) {
+        if (isStuck() && tenure.hasEnded()) {
+            close(); // Nobody could read its writes, and its deletion would wait for them.
+        }
         if (loaded != null && loaded.isOpen()) {
+            loaded.lookForChanges();
             volumes.survey.add(VolumeUse.of(
                     tenure.app().name(), loaded.bytes().orElse(0), version.volumeBytes(), trouble() != null));
             reportUse(loaded);
@@ -274,8 +276,8 @@ final class HeldVolume implements LoadedVolume.Holder {
     }
 
     /**
-     * Its run is gone. Answers whether all that the run wrote is in the bucket, and from within if it had no folders. What is not stays in the keeper,
-     * where it holds up the next run's output in its turn.
+     * Its run is gone. Answers true once all that the run wrote is in the bucket, however long that takes, and from within if it had no
+     * folders. Answers false only if the volume has ended first.
      */
     void awaitLastSave(Consumer<Boolean> isSaved) {
         LoadedVolume volume = loaded;
@@ -457,10 +459,13 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     @Nullable
     String trouble() {
-        Duration stuck = loaded == null ? Duration.ZERO : loaded.stuckFor();
-        return stuck.compareTo(STUCK_AFTER) < 0
-                ? null
-                : "its volume has not been saved for " + stuck.toSeconds() + " s";
+        return loaded != null && loaded.isStuck()
+                ? "its volume has not been saved for " + loaded.stuckFor().toSeconds() + " s"
+                : null;
+    }
+
+    boolean isStuck() {
+        return loaded != null && loaded.isStuck();
     }
 
     // An upgrade in place.

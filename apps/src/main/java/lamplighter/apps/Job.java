@@ -114,7 +114,10 @@ final class Job {
 
     boolean isOverdue(WatchedRun run) {
         return (running || run.isWorking())
-                && !clock.now().isBefore(run.launchedAt.plus(run.definition().jobTimeout()));
+                && !clock.now()
+                        .isBefore(run.launchedAt
+                                .plus(run.definition().jobTimeout())
+                                .plus(run.excusedSinceLaunch()));
     }
 
     /** Drops the wants that are no reason to run. A job runs for its schedule, and not because its last box had it awake. */

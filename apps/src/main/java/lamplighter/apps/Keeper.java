@@ -2,6 +2,7 @@ package lamplighter.apps;
 
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Waits;
 
 /** What keeps a box's volumes, and mounts them for its runs. All calls, both ways, are on the traffic thread. */
 public interface Keeper {
@@ -51,6 +52,11 @@ public interface Keeper {
 
         /** The last change that is in the bucket. It is negative until the volume is opened, and not held. */
         long saved();
+
+        /** As of this instant. */
+        default Waits waits() {
+            return Waits.NONE;
+        }
     }
 
     interface Listener {

@@ -33,6 +33,11 @@ final class ListenWait {
         /** Whether the run is {@link Phase.Working}. */
         boolean isWorking();
 
+        /** Since this wait began. The time limit stands still meanwhile. */
+        default Duration waitedForVolume() {
+            return Duration.ZERO;
+        }
+
         void ready();
 
         void notReady(Duration within);
@@ -106,7 +111,11 @@ final class ListenWait {
             app.ready();
         } else if (app.isLapsed()) {
             traffic.after(LONGEST_POLL, this::poll);
-        } else if (wasReady && since.orLater(finishingAt).plus(limit).isBefore(traffic.now())) {
+        } else if (wasReady
+                && since.orLater(finishingAt)
+                        .plus(limit)
+                        .plus(app.waitedForVolume())
+                        .isBefore(traffic.now())) {
             cancel();
             app.notReady(age);
         } else {

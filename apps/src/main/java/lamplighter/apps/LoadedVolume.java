@@ -14,6 +14,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class LoadedVolume {
     /** As long as a commit may take. */
     static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(10);
+
+    /** The keeper is in no hurry with changes that nothing waits for. */
+    private static final Duration STUCK_UNASKED_AFTER = Duration.ofSeconds(30);
 
     private enum State {
         LOADING,
@@ -62,7 +68,7 @@ public final class LoadedVolume {
         final LongPredicate isOver;
 
         final Consumer<Boolean> outcome;
-        final Timer deadline = traffic.after(LONGEST_WAIT, () -> end(false));
+        Timer deadline = Timer.NONE;
 
         Wait(LongPredicate isOver, Consumer<Boolean> outcome) {
             this.isOver = isOver;
@@ -99,7 +105,10 @@ public final class LoadedVolume {
     private long asked;
     private boolean awaitsTurn;
     private LocalTick askedAt = LocalTick.LONG_AGO;
+
+    /** Since when changes have been known to be unsaved, and no save has landed. */
     private @Nullable LocalTick unsavedSince;
+
     private long memoryBytes;
     private OptionalLong bytes = OptionalLong.empty();
     private long uncountedSaves;
@@ -212,18 +221,32 @@ public final class LoadedVolume {
      * those that are over together answer in order.
      */
     Timer awaitSaved(long changes, Consumer<Boolean> outcome) {
-        wanted = Math.max(wanted, changes);
-        if (unsavedSince == null && !isSaved(changes)) {
-            unsavedSince = traffic.now();
-        }
-        askForSave();
+        want(changes);
         return await(saved -> saved >= changes, outcome);
     }
 
     /** Has what was written so far saved, though nothing waits for that. */
     void saveWritten() {
-        wanted = Math.max(wanted, written());
+        want(written());
+    }
+
+    private void want(long changes) {
+        if (!isSaved(changes) && (unsavedSince == null || !isAwaited())) {
+            unsavedSince = traffic.now();
+        }
+        wanted = Math.max(wanted, changes);
         askForSave();
+    }
+
+    private boolean isAwaited() {
+        return !isSaved(Math.max(wanted, lastChanges));
+    }
+
+    /** About once a second. */
+    void lookForChanges() {
+        if (unsavedSince == null && !isSaved(written())) {
+            unsavedSince = traffic.now();
+        }
     }
 
     void awaitLoaded(Consumer<Boolean> outcome) {
@@ -241,20 +264,26 @@ public final class LoadedVolume {
         var _ = await(_ -> !snapshotsOwed.contains(edit.snapshot()), outcome);
     }
 
-    /** Its keeper makes the last save unasked. */
+    /** Its keeper makes the last save unasked. This wait has no time limit, so false means that the writes are lost (rule 28). */
     void awaitSettled(Consumer<Boolean> outcome) {
-        var _ = await(this::isSettledBy, outcome);
+        var _ = begin(this::isSettledBy, outcome);
     }
 
     private Timer await(LongPredicate isOver, Consumer<Boolean> outcome) {
+        Wait wait = begin(isOver, outcome);
+        wait.deadline = traffic.after(LONGEST_WAIT, () -> wait.end(false));
+        return () -> {
+            var _ = wait.cancel();
+        };
+    }
+
+    private Wait begin(LongPredicate isOver, Consumer<Boolean> outcome) {
         if (isOver.test(kept.saved()) || end != null) {
             traffic.execute(this::review);
         }
         var wait = new Wait(isOver, outcome);
         waits.add(wait);
-        return () -> {
-            var _ = wait.cancel();
-        };
+        return wait;
     }
 
     private void askForSave() {
@@ -326,7 +355,16 @@ public final class LoadedVolume {
         return kept.saved() > 0;
     }
 
-    /** For how long output has waited with no save. */
+    Waits waits() {
+        return kept.waits();
+    }
+
+    /** Whether a save is overdue. */
+    boolean isStuck() {
+        return stuckFor().compareTo(isAwaited() ? STUCK_AFTER : STUCK_UNASKED_AFTER) >= 0;
+    }
+
+    /** For how long changes have waited with no save. */
     Duration stuckFor() {
         return unsavedSince == null || end != null
                 ? Duration.ZERO
@@ -361,6 +399,9 @@ public final class LoadedVolume {
         @Override
         public void unmounted(long changes) {
             isMounted = false;
+            if (!isSaved(changes) && !isAwaited()) {
+                unsavedSince = traffic.now();
+            }
             lastChanges = changes;
             review();
         }
@@ -369,14 +410,13 @@ public final class LoadedVolume {
         public void saved(long mark) {
             uncountedSaves += mark > volume.mark() ? 1 : 0;
             volume = volume.savedUpTo(mark);
-            unsavedSince = isSaved(wanted) ? null : traffic.now();
+            unsavedSince = isAwaited() ? traffic.now() : null;
             review();
         }
 
         @Override
         public void wanted(long changes) {
-            wanted = Math.max(wanted, changes);
-            askForSave();
+            want(changes);
         }
 
         @Override

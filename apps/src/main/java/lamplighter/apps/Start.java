@@ -6,10 +6,11 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.volume.Excuse;
 
 /**
  * One run, from its launch until it is ready. It is charged only for its own time: not while it waits for a core, for its
- * image or for the lease (rule 20). So however many starts share a core, each is finished.
+ * image, for its volume or for the lease (rules 20 and 29). So however many starts share a core, each is finished.
  */
 final class Start {
     static final Duration SAMPLE_GAP = Duration.ofMillis(100);
@@ -20,6 +21,7 @@ final class Start {
     final Urgency urgency;
 
     private final AppRun run;
+    private final Excuse excuse;
     private final Cores cores;
     private final Scheduler traffic;
     private final Duration limit;
@@ -36,7 +38,8 @@ final class Start {
     private boolean held;
     private boolean lapsed;
 
-    Start(AppRun run, Urgency urgency, AppHost host, Runnable overdue) {
+    Start(AppRun run, Urgency urgency, Excuse excuse, AppHost host, Runnable overdue) {
+        this.excuse = excuse;
         this.urgency = urgency;
         this.run = run;
         this.overdue = overdue;
@@ -120,7 +123,7 @@ final class Start {
     /** Returns for how long it could run since the last call. */
     private Duration passTime() {
         LocalTick now = traffic.now();
-        Duration passed = held || lapsed ? Duration.ZERO : now.since(sampledAt);
+        Duration passed = excuse.deductFrom(held || lapsed ? Duration.ZERO : now.since(sampledAt));
         running = running.plus(passed);
         sampledAt = now;
         return passed;

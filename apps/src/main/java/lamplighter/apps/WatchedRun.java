@@ -15,6 +15,8 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.StopTimeout;
+import lamplighter.volume.Excuse;
+import lamplighter.volume.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,17 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     private @Nullable HangDetector hangs;
     private @Nullable UnfinishedRequests unfinished;
     private LocalTick endingSince = LocalTick.LONG_AGO;
+    private Excuse sinceLaunch = Excuse.none();
+
+    /** The most that an earlier agent may have excused. */
+    private Duration excusedBefore = Duration.ZERO;
+
+    /** Since it began to wait to be ready, or to end. */
+    private Excuse inState = Excuse.none();
+
+    /** Since somebody began to wait for it to be done with some routes. */
+    private @Nullable Excuse whileAwaited;
+
     private boolean lapsed;
     private boolean wasEarly;
 
@@ -118,13 +131,40 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         if (habits.keepAlive()) {
             run.reuseConnections();
         }
-        start = activity.hasBegun() || isWorking ? null : new Start(run, tenure.urgency(), host, this::startIsOverdue);
-        hangs = new HangDetector(run, host.hangTimeout(), traffic, this::hasCarriedReply, this::hung);
+        sinceLaunch = excuseFromNow();
+        excusedBefore = Spans.min(waits().waited(), traffic.now().since(launchedAt));
+        Excuse ofStart = Excuse.forStart(this::waits, definition().volumeBytes());
+        start = activity.hasBegun() || isWorking
+                ? null
+                : new Start(run, tenure.urgency(), ofStart, host, this::startIsOverdue);
+        hangs = new HangDetector(
+                run, host.hangTimeout(), traffic, this::hasCarriedReply, this::excuseFromNow, this::hung);
         unfinished = new UnfinishedRequests(run, traffic, app.drainTimeout(), app::isHeldUp, this::answering);
         if (activity.hasBegun()) {
             unfinished.inherit(activity.save().usedAt());
         }
         awaitReady();
+    }
+
+    private Excuse excuseFromNow() {
+        return tenure.volume() == null
+                ? Excuse.none()
+                : Excuse.fromNow(this::waits, definition().volumeBytes());
+    }
+
+    private Waits waits() {
+        LoadedVolume volume = tenure.volume();
+        return volume == null ? Waits.NONE : volume.waits();
+    }
+
+    /** For how long a job's time limit has stood still. */
+    Duration excusedSinceLaunch() {
+        return excusedBefore.plus(sinceLaunch.soFar());
+    }
+
+    @Override
+    public Duration waitedForVolume() {
+        return inState.soFar();
     }
 
     /** Whether it may be given a request at this instant. */
@@ -211,10 +251,12 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
      */
     boolean mayStillHandle(Predicate<Route> routes, LocalTick waitBegan) {
         boolean may = unfinished().include(routes, waitBegan);
-        Duration timeout = host.hangTimeout();
+        Excuse excuse = whileAwaited == null ? excuseFromNow() : whileAwaited;
+        whileAwaited = may ? excuse : null;
+        Duration timeout = host.hangTimeout().plus(excuse.soFar());
         boolean silent = unfinished().silentFor().compareTo(timeout) > 0
                 && forwarded.stream().allMatch(AppRequest::hasReply);
-        if (may && timeout.isPositive() && (silent || unfinished().isOneLeftBehind(routes, timeout))) {
+        if (may && host.hangTimeout().isPositive() && (silent || unfinished().isOneLeftBehind(routes, timeout))) {
             hung();
         }
         return may;
@@ -431,7 +473,9 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     @Nullable
     String trouble() {
         Duration ownTime = StopTimeout.longestStop(definition().stopTimeout().orElse(Duration.ZERO));
-        if (isEnding() && !lapsed && stuckFor().compareTo(host.startTimeout().plus(ownTime)) > 0) {
+        if (isEnding()
+                && !lapsed
+                && stuckFor().compareTo(host.startTimeout().plus(ownTime).plus(inState.soFar())) > 0) {
             return "its last run has not stopped after " + stuckFor().toSeconds() + " s";
         }
         Duration silent = hangs().suspectFor();
@@ -440,6 +484,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
 
     private ListenWait awaitReady() {
         state = State.WAKING;
+        inState = excuseFromNow();
         listenWait = new ListenWait(host, run(), check, activity.hasBegun(), this);
         return listenWait;
     }
@@ -464,6 +509,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         }
         endingSince = traffic.now();
         state = State.ENDING;
+        inState = excuseFromNow();
         requireNonNull(listenWait).cancel();
         if (start != null) {
             start.end();

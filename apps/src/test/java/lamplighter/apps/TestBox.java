@@ -326,6 +326,7 @@ final class TestBox implements Machine, Tenure, Gate {
         long size = 10;
         int status = 200;
         boolean stuck;
+        boolean hasEnded;
         boolean startThrows;
 
         /** For which each client takes its reply, once that has begun. */
@@ -392,6 +393,11 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         public boolean isOpen() {
             return open;
+        }
+
+        @Override
+        public boolean hasEnded() {
+            return hasEnded;
         }
 
         @Override
@@ -551,6 +557,10 @@ final class TestBox implements Machine, Tenure, Gate {
 
         private Optional<TestKeeper.Kept> files() {
             return Optional.ofNullable(volume).map(loaded -> keeper.loaded.get(loaded.handle()));
+        }
+
+        boolean isGone() {
+            return gone;
         }
 
         boolean isSealed() {

@@ -10,6 +10,7 @@ import java.util.Map;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Waits;
 
 /** A keeper whose bucket holds only each volume's mark. Each request takes 50 ms, and longer while the bucket is away. */
 final class TestKeeper implements Keeper {
@@ -67,6 +68,7 @@ final class TestKeeper implements Keeper {
         private boolean isHeld;
         private boolean isOpened;
         private int looksUntilSaved;
+        Waits waits = Waits.NONE;
 
         private Kept(String id, Listener listener) {
             this.id = id;
@@ -167,6 +169,11 @@ final class TestKeeper implements Keeper {
         @Override
         public void abandon() {
             end(Cause.CLOSED);
+        }
+
+        @Override
+        public Waits waits() {
+            return waits;
         }
 
         @Override

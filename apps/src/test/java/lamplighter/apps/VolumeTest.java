@@ -226,16 +226,20 @@ class VolumeTest {
     }
 
     @Test
-    void aSaveThatNeverLandsHoldsUpTheSlotForTwentySecondsAtMost() {
+    void theSlotIsKeptForAsLongAsItsLastSaveTakes() {
         wake(shop);
         keeper.isAway = true;
         files().write();
         var vacated = new CompletableFuture<Boolean>();
         box.open = false;
         box.apps.retire(box, () -> vacated.complete(true));
-        box.pass(21);
+        box.pass(600);
+        assertThat(vacated).isNotDone();
 
+        keeper.isAway = false;
+        box.pass(1);
         assertThat(vacated).isDone();
+        assertThat(files().saved()).isOne();
         assertThat(keeper.stillOpen()).isZero();
     }
 

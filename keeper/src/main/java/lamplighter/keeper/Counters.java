@@ -15,9 +15,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
+import lamplighter.node.BootClock;
 import lamplighter.node.DurableFiles;
 import lamplighter.node.SystemCall;
+import lamplighter.volume.Waits;
 
 /**
  * How far a volume's changes have been saved, in memory that the keeper shares with the gates. So output that follows no unsaved write
@@ -39,7 +42,12 @@ public final class Counters {
 
     private static final long LIST_BYTES = 24;
     private static final long ENTRY = LIST + LIST_BYTES;
-    private static final int BYTES = 56;
+
+    /** A keeper of 0.7.0 has neither this nor what follows. While a wait lasts it is negative, and lacks the clock's reading. */
+    private static final long WAITED = 56;
+
+    private static final long MOVED = 64;
+    private static final int BYTES = 72;
     private static final int FUTEX_OWNER_DIED = 0x4000_0000;
 
     /** They let nothing pass. */
@@ -62,7 +70,8 @@ public final class Counters {
     /** For a gate, on any of its threads. */
     public static Counters map(Path path) throws IOException {
         try (var file = FileChannel.open(path)) {
-            return new Counters(file.map(FileChannel.MapMode.READ_ONLY, 0, BYTES, Arena.ofAuto()));
+            return new Counters(
+                    file.map(FileChannel.MapMode.READ_ONLY, 0, Math.min(BYTES, file.size()), Arena.ofAuto()));
         }
     }
 
@@ -92,6 +101,17 @@ public final class Counters {
         return (long) LONG.getVolatile(memory, SAVED);
     }
 
+    /** For the limits on a run, which stand still while it waits for its volume. */
+    public Waits waits() {
+        if (memory.byteSize() < BYTES || hasOwnerDied()) {
+            return Waits.NONE;
+        }
+        long waited = (long) LONG.getVolatile(memory, WAITED);
+        return new Waits(
+                Duration.ofNanos(waited < 0 ? waited + 1 + BootClock.now().nanos() : waited),
+                (long) LONG.getVolatile(memory, MOVED));
+    }
+
     private boolean hasOwnerDied() {
         return ((int) INT.getVolatile(memory, OWNER) & FUTEX_OWNER_DIED) != 0;
     }
@@ -102,6 +122,15 @@ public final class Counters {
 
     void setSaved(long saved) {
         LONG.setVolatile(memory, SAVED, saved);
+    }
+
+    /** It takes one store, so that no reader sees half a change. */
+    void setWaited(long nanos, boolean goesOn, long nowNanos) {
+        LONG.setRelease(memory, WAITED, goesOn ? nanos - nowNanos - 1 : nanos);
+    }
+
+    void setMoved(long bytes) {
+        LONG.setRelease(memory, MOVED, bytes);
     }
 
     /** They keep their values when the thread ends. */

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
+import lamplighter.keeper.fuse.Delays;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.packets.PacketGate;
 import lamplighter.protocol.kernel.Format;
@@ -54,6 +55,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private final Consumer<FromKeeper> out;
     private final int handle;
     private @Nullable Counters counters;
+    private @Nullable WaitClock waits;
     private Loader.@Nullable Loaded loaded;
     private @Nullable Saver saver;
     private ToKeeper.@Nullable Mount nextMount;
@@ -65,6 +67,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     /** The most that was asked to be saved before it had a saver, or -1. */
     private long wantedEarly = -1;
+
+    /** The most that the run's held output waits for. */
+    private long awaited;
 
     /** How many changes the last save must cover. */
     private long closingAt = Long.MAX_VALUE;
@@ -102,6 +107,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         loop.execute(() -> {
             try {
                 counters = Counters.create(Path.of(load.counters()));
+                waits = new WaitClock(counters, loop);
                 loader.read(new Mark(load.floor()));
             } catch (IOException e) {
                 end(Cause.FAILED, "its counters cannot be made: " + e);
@@ -126,7 +132,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             switch (order) {
                 case ToKeeper.Open open -> loader.open(open);
                 case ToKeeper.Mount mount -> mount(mount);
-                case ToKeeper.Save save -> save(save.changes());
+                case ToKeeper.Save save -> saveForOutput(save.changes());
                 case ToKeeper.Hold hold -> setHeld(hold.isHeld());
                 case ToKeeper.Edit edit -> edit(edit.edit());
                 case ToKeeper.Unmount _ -> unmount();
@@ -215,7 +221,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private void mountNext() {
         if (nextMount != null && loaded != null) {
             wasMounted = true;
-            mounting = new Mounting(nextMount, loaded, loop, this);
+            mounting = new Mounting(nextMount, loaded, loop, requireNonNull(waits), this);
             nextMount = null;
             account(loaded.index().tree());
             mounting.start();
@@ -272,6 +278,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (mounting != null && loaded != null) {
             mounting.close();
             mounting = null;
+            awaited = 0;
             loaded.index().tree().forgetAll();
             changed();
             Optional.ofNullable(gate).ifPresent(PacketGate::unmounted);
@@ -303,6 +310,14 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         }
     }
 
+    private void saveForOutput(long changes) {
+        if (mounting != null && saver != null) {
+            awaited = Math.max(awaited, Math.min(changes, changes()));
+            requireNonNull(waits).set(Delays.For.SAVE, awaited > saver.volume().saved());
+        }
+        save(changes);
+    }
+
     private void save(long changes) {
         if (hasEnded) {
             return;
@@ -320,6 +335,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (saver != null && counters != null) {
             Volume volume = saver.volume();
             counters.setSaved(volume.saved());
+            // Each save is a trip of its own, even if output waits for the next already.
+            requireNonNull(waits).set(Delays.For.SAVE, false);
+            waits.set(Delays.For.SAVE, awaited > volume.saved());
             tellGate();
             Optional.ofNullable(loaded).ifPresent(now -> account(now.index().tree()));
             tell(new FromKeeper.Saved(handle, volume.saved(), volume.mark().sequence()));

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import lamplighter.keeper.fuse.Backing;
+import lamplighter.keeper.fuse.Delays;
 import lamplighter.keeper.fuse.Session;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.volume.ObjectId;
@@ -41,16 +42,18 @@ final class Mounting implements Backing {
     private final ToKeeper.Mount order;
     private final Loader.Loaded loaded;
     private final Loop loop;
+    private final WaitClock waits;
     private final Host host;
     private final Tree tree;
     private @Nullable Session session;
     private long awaitedBytes;
     private boolean isClosed;
 
-    Mounting(ToKeeper.Mount order, Loader.Loaded loaded, Loop loop, Host host) {
+    Mounting(ToKeeper.Mount order, Loader.Loaded loaded, Loop loop, WaitClock waits, Host host) {
         this.order = order;
         this.loaded = loaded;
         this.loop = loop;
+        this.waits = waits;
         this.host = host;
         tree = loaded.index().tree();
     }
@@ -79,6 +82,7 @@ final class Mounting implements Backing {
 
     void close() {
         isClosed = true;
+        waits.stop();
         if (session != null) {
             session.close();
         }
@@ -110,7 +114,8 @@ final class Mounting implements Backing {
                 if (order.network() != null) {
                     host.gate(order.network());
                 }
-                session = new Session(Path.of(order.namespace()), Path.of(order.path()), order.ids(), loop, tree, this);
+                session = new Session(
+                        Path.of(order.namespace()), Path.of(order.path()), order.ids(), loop, tree, this, waits);
                 host.mounted();
             }
         } catch (Refusal refusal) {
@@ -132,8 +137,12 @@ final class Mounting implements Backing {
     @Override
     public void fetch(List<Piece> pieces, ByteBuffer out, Runnable filled) {
         awaitedBytes += out.capacity();
+        waits.set(Delays.For.FETCH, true);
         loaded.objects().fetch(pieces, out, () -> {
             awaitedBytes -= out.capacity();
+            if (!isClosed) {
+                waits.set(Delays.For.FETCH, awaitedBytes > 0);
+            }
             filled.run();
         });
     }

@@ -8,6 +8,7 @@ import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.runner.volumes.KeeperLink;
+import lamplighter.volume.Waits;
 
 /** The keeper's process, which the guard runs. */
 record GuardedKeeper(KeeperLink link) implements Keeper {
@@ -132,6 +133,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         @Override
         public long saved() {
             return counters.saved();
+        }
+
+        @Override
+        public Waits waits() {
+            return counters.waits();
         }
     }
 }

@@ -39,14 +39,19 @@ public final class Session implements Loop.Source {
     private final Loop loop;
     private final Tree tree;
     private final Backing backing;
+    private final Delays delays;
     private final Requests requests;
     private final ReadAhead readAhead;
     private int waitingReads;
+    private boolean mayServe = true;
+    private boolean isCallQueued;
     private int mayServeFirst;
     private boolean isClosed;
 
     /** Mounts the tree on a folder of the mount namespace, which is named by a file such as {@code /proc/PID/ns/mnt}. */
-    public Session(Path namespace, Path folder, Ids ids, Loop loop, Tree tree, Backing backing) throws IOException {
+    public Session(Path namespace, Path folder, Ids ids, Loop loop, Tree tree, Backing backing, Delays delays)
+            throws IOException {
+        this.delays = delays;
         this.loop = loop;
         this.tree = tree;
         this.backing = backing;
@@ -64,13 +69,24 @@ public final class Session implements Loop.Source {
 
     @Override
     public int descriptor() {
-        return waitingReads < MOST_WAITING_READS && backing.hasRoom() ? device : -1;
+        mayServe = waitingReads < MOST_WAITING_READS && backing.hasRoom();
+        isCallQueued &= !mayServe;
+        delays.set(Delays.For.ROOM, isCallQueued);
+        // With no room it still waits for the first call, since only from then on does the app wait.
+        return isCallQueued ? -1 : device;
     }
 
     @Override
     public void ready() {
+        if (!mayServe) {
+            isCallQueued = true;
+            return;
+        }
         mayServeFirst = MOST_SERVED_FIRST;
-        if (serveOne() == Outcome.GONE) {
+        delays.set(Delays.For.CALL, true);
+        Outcome outcome = serveOne();
+        delays.set(Delays.For.CALL, false);
+        if (outcome == Outcome.GONE) {
             backing.unmounted();
         }
     }
@@ -109,6 +125,7 @@ public final class Session implements Loop.Source {
                     default -> throw new IllegalStateException("reading /dev/fuse failed with error " + -length);
                 };
             }
+            delays.moved(Requests.operation(in) == Requests.READ ? in.getInt(Requests.BODY + 16) : length);
             serve(in.limit(length));
             return Outcome.SERVED;
         }

@@ -24,12 +24,14 @@ final class RunCgroup implements Enclosure {
 
     private final Cgroup cgroup;
     private final ProcessGroups groups;
+    private final Runnable mayWait;
     private final Runnable removal;
     private final @Nullable Strays strays;
     private final List<String> entrances = new ArrayList<>();
 
-    RunCgroup(Cgroup cgroup, int nice, @Nullable Strays strays, Runnable removal) throws IOException {
+    RunCgroup(Cgroup cgroup, int nice, @Nullable Strays strays, Runnable mayWait, Runnable removal) throws IOException {
         this.cgroup = cgroup;
+        this.mayWait = mayWait;
         this.removal = removal;
         groups = new ProcessGroups(nice);
         rank(Urgency.WANTED, 1);
@@ -95,6 +97,11 @@ final class RunCgroup implements Enclosure {
     public void promote() {
         cgroup.setCpuWeight(Cgroup.USUAL_WEIGHT);
         groups.promote(this::processes);
+    }
+
+    @Override
+    public void mayWaitForKeeper() {
+        mayWait.run();
     }
 
     @Override

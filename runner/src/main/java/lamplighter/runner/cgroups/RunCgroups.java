@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -44,6 +47,9 @@ public final class RunCgroups implements Enclosures {
     /** Those that have ended and could not be removed yet, oldest first. */
     private final Queue<Cgroup> ended = new ArrayDeque<>();
 
+    /** The names of those that {@linkplain Enclosure#mayWaitForKeeper may wait for the keeper}. */
+    private final Set<String> withVolumes = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable Cgroup incarnation;
     private Optional<SendDeadline> sending = Optional.empty();
 
@@ -69,7 +75,10 @@ public final class RunCgroups implements Enclosures {
         }
         Cgroup cgroup = parent.child(BoxCgroup.uniqueName(label));
         try {
-            return new RunCgroup(cgroup.create(), nice, strays, () -> remove(cgroup));
+            return new RunCgroup(cgroup.create(), nice, strays, () -> withVolumes.add(cgroup.name()), () -> {
+                withVolumes.remove(cgroup.name());
+                remove(cgroup);
+            });
         } catch (IOException e) {
             cgroup.remove();
             throw new IOException("cannot make a cgroup: " + e, e);
@@ -179,18 +188,24 @@ public final class RunCgroups implements Enclosures {
     @Override
     public boolean areFrozen() {
         Cgroup current = incarnation;
-        return current == null || current.isFrozen();
+        return current == null
+                || current.isFrozen()
+                || (!withVolumes.isEmpty() && unfrozen(current).findAny().isEmpty());
     }
 
     @Override
     public void killUnfrozen() {
         Cgroup current = incarnation;
         if (current != null) {
-            current.childNames().stream()
-                    .map(current::child)
-                    .filter(run -> !run.isFrozen())
-                    .forEach(Cgroup::kill);
+            unfrozen(current).forEach(Cgroup::kill);
         }
+    }
+
+    private Stream<Cgroup> unfrozen(Cgroup parent) {
+        return parent.childNames().stream()
+                .filter(name -> sending.isEmpty() || !withVolumes.contains(name))
+                .map(parent::child)
+                .filter(run -> !run.isFrozen());
     }
 
     private synchronized void remove(Cgroup cgroup) {

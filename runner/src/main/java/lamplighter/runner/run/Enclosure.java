@@ -37,6 +37,12 @@ public interface Enclosure {
     /** Makes it the equal of the apps that serve, for the CPU and for memory. Until then it is the first to be killed for memory. */
     void promote();
 
+    /**
+     * Its run is a container with a volume. A thread that waits for the keeper cannot be frozen, but runs no code, and freezes as its call
+     * returns. So where the kernel cuts the run's network, the run counts as frozen once the freeze is set (rule 29).
+     */
+    default void mayWaitForKeeper() {}
+
     /** Whether the kernel has killed one of its processes for want of memory. */
     boolean ranOutOfMemory();
 

@@ -1,28 +1,31 @@
 package lamplighter.runner.volumes;
 
+import java.io.IOException;
 import java.time.Duration;
+import lamplighter.keeper.Counters;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.runner.run.Ending;
 import lamplighter.runner.run.LiveRun;
 import lamplighter.runner.run.RunVolume;
 import lamplighter.runner.run.VolumeMount;
+import lamplighter.volume.Excuse;
 
-/** Ties a run to its mount, so that each ends with the other. */
+/**
+ * Ties a run to its mount, so that each ends with the other. A killed process writes its mapped pages back as it exits, as it would to a
+ * disk, so the mount stays until no process is left (rule 28). They run no code meanwhile, and have only so many pages.
+ */
 public final class MountedVolume implements RunVolume {
     /** A mount that takes longer waits for the bucket or copies from the image, and that time is not the app's. */
     private static final Duration USUAL_MOUNT = Duration.ofMillis(100);
 
-    /**
-     * A killed process writes its mapped pages back as it exits, as it would to a disk. One that waits for the keeper cannot die, and is
-     * freed after so long. It runs no code meanwhile.
-     */
-    private static final Duration TO_EXIT = Duration.ofMillis(250);
+    private static final Duration LOOK_GAP = Duration.ofMillis(250);
 
     private final VolumeMount wanted;
     private final LiveRun live;
     private final Volumes volumes;
     private final Scheduler thread;
+    private volatile Counters counters = Counters.FAILED;
     private boolean isAnswered;
     private boolean isHeldBack;
 
@@ -39,13 +42,19 @@ public final class MountedVolume implements RunVolume {
     }
 
     @Override
+    public Excuse excuseFromNow() {
+        return Excuse.fromNow(counters::waits, wanted.quotaBytes());
+    }
+
+    @Override
     public void mount(ToKeeper.Mount order, Runnable release, Runnable then) {
         var mount = new Volumes.Mount() {
             @Override
-            public void mounted() {
+            public void mounted(Counters ofVolume) {
+                counters = ofVolume;
                 answered(release, () -> {
                     if (!live.isEnding()) {
-                        then.run();
+                        begin(then);
                     }
                 });
             }
@@ -62,9 +71,23 @@ public final class MountedVolume implements RunVolume {
         };
         volumes.mount(order, mount);
         Runnable unmount = () -> volumes.unmount(order.handle(), mount);
-        live.whenKilled(() -> thread.after(TO_EXIT, unmount));
+        live.whenKilled(() -> thread.after(LOOK_GAP, () -> {
+            // An early run's volume saves nothing, so a process that waits for room in it would never die.
+            if (counters.saved() < 0) {
+                unmount.run();
+            }
+        }));
         live.whenGone(unmount);
         thread.after(USUAL_MOUNT, () -> setHeldBack(!isAnswered));
+    }
+
+    private void begin(Runnable app) {
+        try {
+            live.enclosure().mayWaitForKeeper();
+            app.run();
+        } catch (IOException e) {
+            live.ended(Ending.notStarted(e.getMessage()));
+        }
     }
 
     private void answered(Runnable release, Runnable next) {

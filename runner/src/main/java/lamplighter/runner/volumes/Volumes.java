@@ -1,9 +1,11 @@
 package lamplighter.runner.volumes;
 
 import static java.lang.System.Logger.Level.WARNING;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lamplighter.keeper.Counters;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.node.ProtocolThread;
@@ -44,6 +47,9 @@ public final class Volumes {
     /** For each handle, the mount that has not been told to end. Earlier ones may still await their answers. */
     private final Map<Integer, Mount> current = new HashMap<>();
 
+    /** For each handle that has not ended, the file of its {@link Counters}. */
+    private final Map<Integer, String> counters = new HashMap<>();
+
     private @Nullable String launcher;
     private @Nullable KeeperProcess keeper;
     private ToKeeper.@Nullable Moved moved;
@@ -54,7 +60,7 @@ public final class Volumes {
 
     /** One run's mount. It hears {@link #mounted} or {@link #refused}, on the volumes' thread. */
     public interface Mount {
-        void mounted();
+        void mounted(Counters counters);
 
         void refused(String why);
 
@@ -82,6 +88,7 @@ public final class Volumes {
         thread.execute(() -> {
             if (order instanceof ToKeeper.Load load) {
                 mounts.put(load.handle(), new ArrayDeque<>());
+                counters.put(load.handle(), load.counters());
             }
             start();
             tell(order);
@@ -178,18 +185,27 @@ public final class Volumes {
             return;
         }
         switch (news) {
-            case FromKeeper.Mounted _ -> its.element().mounted();
+            case FromKeeper.Mounted _ -> its.element().mounted(countersOf(news.handle()));
             case FromKeeper.NotMounted no -> its.remove().refused(no.reason());
             // Unasked, that means that the run's last process has gone. How it ended is for its exit to say.
             case FromKeeper.Unmounted _ -> its.remove();
             case FromKeeper.Ended end -> {
                 mounts.remove(end.handle());
                 current.remove(end.handle());
+                counters.remove(end.handle());
                 its.forEach(mount -> mount.ended(end.reason()));
             }
             default -> {}
         }
         agent.accept(news);
+    }
+
+    private Counters countersOf(int handle) {
+        try {
+            return Counters.map(Path.of(requireNonNull(counters.get(handle))));
+        } catch (IOException _) {
+            return Counters.FAILED; // The volume has ended, and word of that is on its way.
+        }
     }
 
     private void lost(String why) {

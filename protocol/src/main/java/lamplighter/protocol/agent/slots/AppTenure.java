@@ -90,6 +90,11 @@ public interface AppTenure {
     /** Whether it admits requests: its tenure is open, and no {@link Apps#evict} has begun. */
     boolean isOpen();
 
+    /** Whether the app has been deleted, or has stopped and left. Any thread may ask. */
+    default boolean hasEnded() {
+        return false;
+    }
+
     /**
      * Reads the state as last known to be saved. The callback runs at once if the binding has it and the app has no definition, and otherwise on the
      * protocol thread, within about 20 s.

@@ -91,6 +91,11 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
+    public boolean hasEnded() {
+        return !mayCommit;
+    }
+
+    @Override
     public void readState(Consumer<State> reply) {
         SavedState state = holding.binding().stateOf(app.id());
         if (state != null && !state.hasRecord()) {
