@@ -37,6 +37,7 @@ import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunVolume;
 import lamplighter.runner.sockets.StrandedSockets;
+import lamplighter.volume.Excuse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -431,8 +432,8 @@ final class GuardedRun implements LiveRun {
         }
     }
 
-    /** @param clock stands still while the run is frozen, since it cannot save its state then */
-    void stop(Duration timeout, Supplier<Duration> clock) {
+    /** @param thawedTime stands still while the run is frozen, since it cannot save its state then */
+    void stop(Duration timeout, Supplier<Duration> thawedTime) {
         if (askToStop == null) {
             ended(Ending.other("stopped as it started"));
         } else if (phase == Phase.RUNNING) {
@@ -440,8 +441,9 @@ final class GuardedRun implements LiveRun {
             phase = Phase.ASKED;
             ending = Ending.other("stopped");
             stopTimeout = timeout;
-            stopClock = clock;
-            stopEndsBy = clock.get().plus(StopTimeout.longestStop(timeout));
+            stopClock = new StopClock(
+                    thawedTime, volume().map(RunVolume::excuseFromNow).orElseGet(Excuse::none));
+            stopEndsBy = stopClock.get().plus(StopTimeout.longestStop(timeout));
             giveTimeToStop();
             askToStop.run();
             if (phase == Phase.ASKED) {
