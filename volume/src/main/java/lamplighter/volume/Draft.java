@@ -26,6 +26,7 @@ final class Draft {
     private Head last;
     private int serial;
     private @Nullable ObjectId base;
+    private @Nullable String checkpoint;
     private byte[] root;
     private List<ObjectId> hot;
 
@@ -109,6 +110,10 @@ final class Draft {
         return null;
     }
 
+    void setCheckpoint(@Nullable String snapshot) {
+        checkpoint = snapshot;
+    }
+
     void dropSnapshot(String id) {
         snapshots.removeIf(snapshot -> snapshot.id().equals(id));
     }
@@ -141,6 +146,7 @@ final class Draft {
                 serial,
                 new Manifest(base, List.copyOf(added), List.copyOf(dropped)),
                 List.copyOf(snapshots),
+                checkpoint != null && snapshot(checkpoint) != null ? checkpoint : null,
                 hot,
                 root,
                 List.of());

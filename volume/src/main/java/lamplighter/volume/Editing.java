@@ -85,6 +85,8 @@ final class Editing {
                     }
                     if (replacement != null) {
                         draft.restore(replacement);
+                    } else {
+                        draft.setCheckpoint(seen.head().checkpoint());
                     }
                     write(draft.cut(now).carrying(opened.carried()), made);
                 },

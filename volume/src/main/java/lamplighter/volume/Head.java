@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param opening rises each time that the volume is opened or edited
  * @param madeAt when the volume was first saved, and zero until then
  * @param serial that of the opener's next object
+ * @param checkpoint the snapshot to which the next opening returns, since nobody has seen the changes after it (rule 30)
  * @param carried objects that may not be in the bucket yet
  */
 record Head(
@@ -31,32 +32,50 @@ record Head(
         int serial,
         Manifest manifest,
         List<Snapshot> snapshots,
+        @Nullable String checkpoint,
         List<ObjectId> hot,
         byte[] root,
         List<StoredObject> carried) {
     /** What the first opening follows. It is never stored. */
     static final Head NONE = new Head(
-            0, 0, 0, Mark.NEW, new StoreTime(0), 0, Manifest.EMPTY, List.of(), List.of(), new byte[0], List.of());
+            0, 0, 0, Mark.NEW, new StoreTime(0), 0, Manifest.EMPTY, List.of(), null, List.of(), new byte[0], List.of());
 
     private static final int FORMAT = 1;
+
+    /** Only in bucket format 5, since an older release must not open such a head as it is. */
+    private static final int WITH_CHECKPOINT = 2;
 
     Head openedBy(long newGeneration, long newToken) {
         return openedAs(Math.incrementExact(opening), newGeneration, newToken);
     }
 
+    /** With no checkpoint. Whoever opens a head that has one must deal with that first. */
     Head openedAs(int newOpening, long newGeneration, long newToken) {
         return new Head(
-                newGeneration, newOpening, newToken, mark.next(), madeAt, 0, manifest, snapshots, hot, root, carried);
+                newGeneration,
+                newOpening,
+                newToken,
+                mark.next(),
+                madeAt,
+                0,
+                manifest,
+                snapshots,
+                null,
+                hot,
+                root,
+                carried);
     }
 
     /** An opening that keeps the mark, so that no number of them hides a head that went back. */
     Head takenBack(long newToken) {
         int next = Math.incrementExact(opening);
-        return new Head(generation, next, newToken, mark, madeAt, 0, manifest, snapshots, hot, root, carried);
+        return new Head(
+                generation, next, newToken, mark, madeAt, 0, manifest, snapshots, checkpoint, hot, root, carried);
     }
 
     Head carrying(List<StoredObject> objects) {
-        return new Head(generation, opening, token, mark, madeAt, serial, manifest, snapshots, hot, root, objects);
+        return new Head(
+                generation, opening, token, mark, madeAt, serial, manifest, snapshots, checkpoint, hot, root, objects);
     }
 
     /** Of its own opening, what has another token is the upload that it has put in place, or a rival's that has lost. */
@@ -71,7 +90,10 @@ record Head(
 
     byte[] encode(VolumeId volume) {
         var out = new Packer();
-        out.number(FORMAT);
+        out.number(checkpoint == null ? FORMAT : WITH_CHECKPOINT);
+        if (checkpoint != null) {
+            out.name(checkpoint);
+        }
         out.name(volume.value());
         out.number(generation);
         out.number(opening);
@@ -134,9 +156,11 @@ record Head(
     }
 
     private static Head unpack(VolumeId volume, Unpacker in) throws Unreadable {
-        if (in.number() != FORMAT) {
+        long format = in.number();
+        if (format != FORMAT && format != WITH_CHECKPOINT) {
             throw new Unreadable(volume, "was written by a newer release");
         }
+        String checkpoint = format == WITH_CHECKPOINT ? in.name() : null;
         if (!in.name().equals(volume.value())) {
             throw new Unreadable(volume, "is that of another volume");
         }
@@ -161,7 +185,18 @@ record Head(
             carried.add(new StoredObject(id, in.bytes(StoredObject.storedLength(id))));
         }
         return new Head(
-                generation, opening, token, mark, madeAt, serial, manifest, List.copyOf(snapshots), hot, root, carried);
+                generation,
+                opening,
+                token,
+                mark,
+                madeAt,
+                serial,
+                manifest,
+                List.copyOf(snapshots),
+                checkpoint,
+                hot,
+                root,
+                carried);
     }
 
     private static int checksum(byte[] body) {

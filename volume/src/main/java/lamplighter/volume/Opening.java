@@ -1,5 +1,7 @@
 package lamplighter.volume;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BooleanSupplier;
@@ -9,11 +11,14 @@ import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.app.VolumeEdit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the head with a new token. Every earlier owner's put expects an older version, so from then on none can land, and
  * whatever had landed is in the head that was rewritten. The manifest's base is fetched meanwhile.
+ *
+ * <p>A head with a {@linkplain Head#checkpoint checkpoint} is first taken back to that, by an edit like an operator's restore.
  */
 final class Opening {
     private final VolumeStore store;
@@ -60,9 +65,37 @@ final class Opening {
         if (view.head().generation() > generation) {
             finish(new Ending.Superseded("generation %d has opened volume %s, and this is %d"
                     .formatted(view.head().generation(), store.id(), generation)));
+        } else if (view.head().checkpoint() != null) {
+            takeBack(view, requireNonNull(view.head().snapshot(view.head().checkpoint())));
         } else {
             new Attempt(view).start();
         }
+    }
+
+    /** If the last owner confirms its changes first, the edit's put is refused, and they stay. */
+    private void takeBack(View view, Snapshot checkpoint) {
+        Context context = scope.context();
+        var leased = new VolumeStore(context.taking(new WithinLease(context, leaseRunning)), store.id());
+        var edit = new VolumeEdit(Retention.undoing(checkpoint.id()), checkpoint.id(), null);
+        Consumer<Object> lookAgain = result -> {
+            if (result instanceof Ending.StateLost lost) {
+                finish(lost);
+            } else if (result instanceof SaveResult.Refused(String why)) {
+                finish(new Ending.StateLost("volume " + store.id() + " cannot be taken back: " + why));
+            } else {
+                scoped.read(view.mark(), this::found);
+            }
+        };
+        view.inventory(
+                checkpoint,
+                before -> {
+                    if (Arrays.equals(before.root(), view.root())) {
+                        new Attempt(view).start();
+                    } else {
+                        leased.edit(view, edit, view.savedAt(), lookAgain::accept);
+                    }
+                },
+                lookAgain::accept);
     }
 
     private void finish(OpenResult result) {

@@ -40,6 +40,11 @@ public enum Retention {
         return name().toLowerCase(Locale.ROOT) + "-" + unique;
     }
 
+    /** The id for what is replaced when the volume is taken back to that checkpoint. */
+    static String undoing(String checkpoint) {
+        return UNDO.id(checkpoint.substring(checkpoint.indexOf('-') + 1));
+    }
+
     /** Which of these, oldest first, must go for a snapshot of that id. */
     static Optional<Snapshot> displacedBy(String id, List<Snapshot> snapshots) {
         if (id.contains(AGAIN)) {

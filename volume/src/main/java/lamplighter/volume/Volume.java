@@ -66,6 +66,11 @@ public final class Volume implements Version {
     private StoreTime storeTime;
     private LocalTick storeTimeAt;
     private long saved;
+
+    /** While later changes are provisional, how many were saved before them. Otherwise negative. */
+    private long provisionalAfter = -1;
+
+    private boolean isConfirming;
     private LongSupplier appsChanges = () -> 0;
     private long appsChangesCut;
     private Duration periodicSnapshotsAfter = Duration.ZERO;
@@ -198,9 +203,40 @@ public final class Volume implements Version {
         }
     }
 
-    /** How many changes are confirmed. */
+    /** How many changes are in the bucket. */
     public long saved() {
         return saved;
+    }
+
+    /** How many of those output may tell of, since no opening will take them back. */
+    public long confirmed() {
+        return provisionalAfter < 0 ? saved : provisionalAfter;
+    }
+
+    /**
+     * Until {@link #confirm}, each head says that the next opening is to return to that snapshot (rule 30). The caller has taken it in this
+     * opening, and the app has changed nothing since. Only in bucket format 5.
+     */
+    public void beginProvisional(String checkpoint) {
+        if (provisionalAfter < 0) {
+            provisionalAfter = saved;
+            draft.setCheckpoint(checkpoint);
+        }
+    }
+
+    /** Has the provisional changes stay, by a save. Does nothing, and never answers, if there are none or that has been asked for. */
+    public void confirm(Runnable confirmed) {
+        if (provisionalAfter >= 0 && !isConfirming) {
+            isConfirming = true;
+            draft.setCheckpoint(null);
+            order(() -> null, result -> {
+                if (result instanceof SaveResult.Saved) {
+                    provisionalAfter = -1;
+                    isConfirming = false;
+                    confirmed.run();
+                }
+            });
+        }
     }
 
     /** That of the last acknowledged head, like {@link #root}, {@link #hot} and {@link #snapshots}. */

@@ -71,6 +71,12 @@ public final class Progress {
         due++;
     }
 
+    /** Counts one that is no file's, and that output waits for all the same. */
+    public void countHold() {
+        countUpkeep();
+        written = due;
+    }
+
     void count(Inode inode) {
         Urgency urgency = urgency(inode);
         if (urgency != Urgency.SCRATCH) {
