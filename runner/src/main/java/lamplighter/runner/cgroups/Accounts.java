@@ -18,7 +18,10 @@ public record Accounts(Path folder) {
                 .min();
     }
 
-    /** Without the cache of files, which the kernel gives up before it kills. */
+    /**
+     * Without the caches of files and of their names, which the kernel gives up before it kills. Cgroup v1 does not tell the names from the
+     * rest of the kernel's memory, so there none of that counts.
+     */
     public OptionalLong memoryHeld() {
         long legacy = number("memory.usage_in_bytes");
         long all = legacy >= 0 ? legacy : number("memory.current");
@@ -27,8 +30,9 @@ public record Accounts(Path folder) {
         }
         Counters stat = read("memory.stat");
         String prefix = legacy >= 0 ? "total_" : "";
+        long names = legacy >= 0 ? Math.max(0, number("memory.kmem.usage_in_bytes")) : stat.get("slab_reclaimable");
         return OptionalLong.of(
-                Math.max(0, all - stat.get(prefix + "active_file") - stat.get(prefix + "inactive_file")));
+                Math.max(0, all - names - stat.get(prefix + "active_file") - stat.get(prefix + "inactive_file")));
     }
 
     /** Whether it has a limit on memory, and has never come up against it. */
