@@ -37,7 +37,7 @@ final class ImageReserve {
     private final AppEvents events;
     private final Set<String> busySources = new HashSet<>();
 
-    // These go by digest.
+    // These go by each image's key.
     private final Map<String, AppImage> wanted = new LinkedHashMap<>();
     private final Map<String, Next> next = new HashMap<>();
     private final Map<String, Boolean> fetched = new ConcurrentHashMap<>();
@@ -51,7 +51,7 @@ final class ImageReserve {
         this.events = events;
     }
 
-    /** For each digest that has been tried, whether the box has that image. Any thread may ask. */
+    /** For each {@linkplain AppImage#key key} that has been tried, whether the box has that image. Any thread may ask. */
     Map<String, Boolean> fetched() {
         return fetched;
     }
@@ -59,10 +59,10 @@ final class ImageReserve {
     /** @param mostWantedFirst replaces the last list */
     void keep(List<AppImage> mostWantedFirst) {
         wanted.clear();
-        mostWantedFirst.forEach(image -> wanted.putIfAbsent(image.digest(), image));
+        mostWantedFirst.forEach(image -> wanted.putIfAbsent(image.key(), image));
         next.keySet().retainAll(wanted.keySet());
         fetched.keySet().retainAll(wanted.keySet());
-        images.keep(List.copyOf(wanted.keySet()));
+        images.keep(wanted.values().stream().map(AppImage::digest).distinct().toList());
         fetchDue();
     }
 
@@ -73,7 +73,7 @@ final class ImageReserve {
 
     private void fetchDue() {
         for (AppImage image : hasOrphans.getAsBoolean() ? List.<AppImage>of() : List.copyOf(wanted.values())) {
-            if (next.getOrDefault(image.digest(), AT_ONCE).at().isBefore(traffic.now())
+            if (next.getOrDefault(image.key(), AT_ONCE).at().isBefore(traffic.now())
                     && busySources.add(image.asDefinition().imageSource())) {
                 fetch(image);
             }
@@ -83,17 +83,17 @@ final class ImageReserve {
     }
 
     private void fetch(AppImage image) {
-        String digest = image.digest();
+        String key = image.key();
         images.fetch(image.app(), image.asDefinition(), Urgency.STANDING, _ -> {}, failure -> {
             busySources.remove(image.asDefinition().imageSource());
-            if (wanted.containsKey(digest)) {
-                Duration retry = next.getOrDefault(digest, AT_ONCE).retry();
+            if (wanted.containsKey(key)) {
+                Duration retry = next.getOrDefault(key, AT_ONCE).retry();
                 next.put(
-                        digest,
+                        key,
                         failure.isEmpty()
                                 ? new Next(traffic.now().plus(CHECK_EVERY), FIRST_RETRY)
                                 : new Next(traffic.now().plus(retry), Spans.min(CHECK_EVERY, retry.multipliedBy(2))));
-                if (!Boolean.valueOf(failure.isEmpty()).equals(fetched.put(digest, failure.isEmpty()))) {
+                if (!Boolean.valueOf(failure.isEmpty()).equals(fetched.put(key, failure.isEmpty()))) {
                     events.standsBy(image.app().name(), failure);
                 }
             }

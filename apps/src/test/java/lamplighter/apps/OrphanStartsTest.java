@@ -118,6 +118,16 @@ class OrphanStartsTest {
     }
 
     @Test
+    void aStandingHeirAsksEachRepositoryOfOneBuild() {
+        box.apps.keepImages(List.of(
+                new AppImage(box.app("shop").app(), "shop", "0".repeat(64), 2, false),
+                new AppImage(box.app("blog").app(), "blog", "0".repeat(64), 1, false)));
+        box.pass(5);
+
+        assertThat(box.fetched).containsExactly("image of shop", "image of blog");
+    }
+
+    @Test
     void aStandingHeirHasItsKeeperStartedOnceItMayInheritAVolume() {
         TestKeeper keeper = box.keepVolumes();
         for (boolean hasVolume : List.of(false, true)) {

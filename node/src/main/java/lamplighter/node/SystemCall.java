@@ -29,6 +29,7 @@ public enum SystemCall {
     GETTID(186, 178),
     LISTEN(50, 201),
     LSETXATTR(189, 6),
+    LGETXATTR(192, 9),
     MEMFD_CREATE(319, 279),
     MKNODAT(259, 33),
     MOUNT(165, 40),

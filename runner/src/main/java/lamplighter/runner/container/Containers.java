@@ -147,22 +147,25 @@ final class Containers implements RunKind {
                 : new Images.Name(
                         reference, false, reference.equals(settings.defaults().image()) ? "" : app, null);
         diskWatch.add(live);
-        images.hold(name, live.run().urgency(), mayFetch, () -> live.heldBack(true), outcome -> {
-            diskWatch.remove(live);
-            switch (outcome) {
-                case Images.Missing(String why)
-                when live.isEnding() -> LOG.log(WARNING, "app " + live.run().app() + ": " + why);
-                case Images.Missing(String why) -> live.ended(Ending.unavailable(why));
-                case Images.Held held when live.isEnding() -> held.release().run();
-                case Images.Held held -> {
-                    live.whenGone(held.release());
-                    if (held.digest() != null) {
-                        live.imageIs(held.digest(), held.image().volumes());
+        images.hold(
+                name, live.run().urgency(), mayFetch, () -> !live.isEnding(), () -> live.heldBack(true), outcome -> {
+                    diskWatch.remove(live);
+                    switch (outcome) {
+                        case Images.Missing(String why)
+                        when live.isEnding() ->
+                            LOG.log(WARNING, "app " + live.run().app() + ": " + why);
+                        case Images.Missing(String why) -> live.ended(Ending.unavailable(why));
+                        case Images.Held held
+                        when live.isEnding() -> held.release().run();
+                        case Images.Held held -> {
+                            live.whenGone(held.release());
+                            if (held.digest() != null) {
+                                live.imageIs(held.digest(), held.image().volumes());
+                            }
+                            then.accept(held.image());
+                        }
                     }
-                    then.accept(held.image());
-                }
-            }
-        });
+                });
     }
 
     private void launch(LiveRun live, Image image, Sandbox sandbox) {

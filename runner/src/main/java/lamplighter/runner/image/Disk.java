@@ -48,6 +48,11 @@ record Disk(Path folder, Tool tool) {
         return counts().bytes();
     }
 
+    /** Zero if it has no limit on them. */
+    long inodes() throws IOException {
+        return counts().inodes();
+    }
+
     private Counts counts() throws IOException {
         return Counts.of(Files.exists(folder) ? folder : folder.resolveSibling("."));
     }
@@ -90,12 +95,9 @@ record Disk(Path folder, Tool tool) {
     }
 
     /** Files may vanish while it counts, which du takes for a failure. */
-    long bytesIn(Path tree) throws IOException {
-        return total(new String(run("sh", "-c", "du -sB1 \"$0\" || true", tree.toString()), UTF_8));
-    }
-
-    static long total(String outputOfDu) {
-        return Long.parseLong("0" + outputOfDu.split("\t", 2)[0].strip());
+    Size sizeOf(Path tree) throws IOException {
+        return Size.parse(
+                new String(run("sh", "-c", "du -sB1 \"$0\"; du -s --inodes \"$0\"; true", tree.toString()), UTF_8));
     }
 
     private byte[] run(String... command) throws IOException {

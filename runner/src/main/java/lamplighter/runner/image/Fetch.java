@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -23,12 +23,16 @@ import lamplighter.runner.tools.Tool;
  * One try to bring an image into the store. Only the layers that the store lacks are fetched, each in its {@linkplain Turns turn}.
  *
  * <p>A layer's key is its digest. If it {@linkplain Unpacker needs those below it}, the key is a digest of theirs and its own.
+ * A layer that is here is used only once this fetch's {@link Origin} has shown that it has that layer too.
  */
 final class Fetch {
     private static final System.Logger LOG = System.getLogger(Fetch.class.getName());
 
     /** Or one image could drive out all the others. */
     private static final long LARGEST_IMAGE = 16L << 30;
+
+    /** Likewise, and no more than half of the disk's inodes. */
+    private static final long MOST_FILES = 1_000_000;
 
     /** As Docker does. One is unpacked while the next arrives. */
     private static final int LAYERS_AT_ONCE = 3;
@@ -78,6 +82,14 @@ final class Fetch {
         }
     }
 
+    private void checkSize(Size size) throws IOException {
+        checkSize(size.bytes());
+        long most = disk.inodes() > 0 ? Math.min(MOST_FILES, disk.inodes() / 2) : MOST_FILES;
+        if (size.files() > most) {
+            throw new IOException("it has more than " + most + " files");
+        }
+    }
+
     /** The image is then held. Blocks. */
     Image run(Tool.Watch outer) throws IOException {
         Tool.Watch watch = () -> {
@@ -96,16 +108,18 @@ final class Fetch {
             checkShare(missingBytes);
             source.checkPolicy(manifest, outer);
             needRoom();
-            SideBySide.run(missing, LAYERS_AT_ONCE, watch, (index, both) -> inTurn(index, both, this::unpackAlone));
+            List<Integer> unproven = IntStream.range(0, keys.length())
+                    .filter(index -> keys.get(index) == null || !source.origin().hasShown(folderOf(index)))
+                    .boxed()
+                    .toList();
+            SideBySide.run(unproven, LAYERS_AT_ONCE, watch, (index, both) -> get(index, both, this::unpackAlone));
             for (int index : missing) {
-                if (keys.get(index) == null) {
-                    inTurn(index, watch, this::unpackAboveOthers);
-                }
+                get(index, watch, this::unpackAboveOthers);
             }
-            checkSize(heldBytes());
+            checkSize(heldSize());
             Path bundle = newFolder();
             new Configurer(disk.tool(), manifest.config(), store.stack(held())).fill(bundle, newFolder(), watch);
-            Image image = store.add(digest, bundle, held());
+            Image image = store.add(digest, source.origin(), bundle, held());
             LOG.log(
                     INFO,
                     "the image sha256:%.12s lacked %d of its %d layers, of %d bytes, and this fetch unpacked %d"
@@ -121,10 +135,41 @@ final class Fetch {
         void take(int index, Unpacker unpacker, Tool.Watch watch) throws IOException;
     }
 
-    private void inTurn(int index, Tool.Watch outer, Step step) throws IOException {
-        String name = Downloads.nameOf(source.name(), layer(index).digest());
+    /** Afterwards the layer is held only if the source has shown that it has it. */
+    private void get(int index, Tool.Watch watch, Step step) throws IOException {
+        if (keys.get(index) == null) {
+            inTurn(index, watch, _ -> holdIfHere(index), step);
+        }
+        if (keys.get(index) != null && !isShown(index, watch)) {
+            inTurn(index, watch, both -> isShown(index, both), this::compare);
+        }
+    }
+
+    private boolean isShown(int index, Tool.Watch watch) throws IOException {
+        Origin origin = source.origin();
+        Path folder = folderOf(index);
+        if (!origin.hasShown(folder) && origin.serverHasShown(folder) && source.saysItHas(layer(index), watch)) {
+            origin.recordIn(folder);
+        }
+        return origin.hasShown(folder);
+    }
+
+    /** A customer's own server would say anything, so it must send the bytes. */
+    private void compare(int index, Unpacker unpacker, Tool.Watch watch) throws IOException {
+        unpacker.check(layer(index).digest(), watch);
+        source.origin().recordIn(folderOf(index));
+        source.forget(layer(index));
+    }
+
+    private Path folderOf(int index) {
+        return store.layers.folderOf(keys.get(index));
+    }
+
+    /** @param isDone whether another fetch has made the step needless meanwhile */
+    private void inTurn(int index, Tool.Watch outer, Turns.Work<Boolean> isDone, Step step) throws IOException {
+        String name = Downloads.nameOf(source.origin().server(), layer(index).digest());
         var _ = turns.take(name, urgency, outer, Unresponsive.class::isInstance, watch -> {
-            if (holdIfHere(index)) {
+            if (isDone.run(watch)) {
                 return true;
             }
             for (int tries = 1; ; tries++) {
@@ -170,9 +215,9 @@ final class Fetch {
 
     private void unpackAlone(int index, Unpacker unpacker, Tool.Watch watch) throws IOException {
         String own = layer(index).digest();
-        OptionalLong size = needOthers.contains(own) ? OptionalLong.empty() : unpacker.alone(own, watch);
+        Optional<Size> size = needOthers.contains(own) ? Optional.empty() : unpacker.alone(own, watch);
         if (size.isPresent()) {
-            add(index, own, unpacker.made(), size.getAsLong());
+            add(index, own, unpacker.made(), size.get());
         } else {
             needOthers.add(own);
         }
@@ -187,11 +232,12 @@ final class Fetch {
                 unpacker.above(below, layer(index).digest(), watch));
     }
 
-    private void add(int index, String key, Path made, long size) throws IOException {
-        checkSize(heldBytes() + size);
+    private void add(int index, String key, Path made, Size size) throws IOException {
+        checkSize(heldSize().plus(size));
         needRoom();
         store.addLayer(key, made, size);
         keys.set(index, key);
+        source.origin().recordIn(folderOf(index));
         unpacked.incrementAndGet();
         source.forget(layer(index));
     }
@@ -227,8 +273,8 @@ final class Fetch {
         return held;
     }
 
-    private long heldBytes() {
-        return held().stream().distinct().mapToLong(store.layers::sizeOf).sum();
+    private Size heldSize() {
+        return held().stream().distinct().map(store.layers::sizeOf).reduce(Size.NONE, Size::plus);
     }
 
     private Path newFolder() throws IOException {
@@ -249,7 +295,7 @@ final class Fetch {
 
     private void needRoom() throws IOException {
         if (disk.isShort()) {
-            checkSize(heldBytes() + disk.bytesIn(work));
+            checkSize(heldSize().plus(disk.sizeOf(work)));
             if (!store.makeRoom(spared())) {
                 throw new IOException("the disk of " + disk.folder() + " is full");
             }

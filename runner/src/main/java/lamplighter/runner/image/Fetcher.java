@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.runner.registry.Registries;
 import lamplighter.runner.tools.Tool;
@@ -64,10 +66,10 @@ final class Fetcher {
         return open(ref, urgency, LOOKUP_PATIENCE, (source, _, _) -> source.digest(Tool.Watch.NONE));
     }
 
-    /** Of an image that is here and is named by its digest, this asks no registry. */
+    /** Of an image that is here from the same repository and is named by its digest, this asks no registry. */
     Images.Found lookUp(ImageRef ref) throws IOException {
         String digest = digestOf(ref, Urgency.WANTED);
-        Optional<Image> here = store.hold(digest);
+        Optional<Image> here = store.hold(digest, Origin.of(ref));
         if (here.isPresent()) {
             store.release(digest);
             return new Images.Found(digest, here.get().volumes());
@@ -78,14 +80,15 @@ final class Fetcher {
     }
 
     /** Holds it. A fetch from the same reference that is under way is awaited, and its failure shared. */
-    Image obtain(String reference, ImageRef ref, String digest, Urgency urgency) throws IOException {
-        Optional<Image> here = store.hold(digest);
+    Image obtain(String reference, ImageRef ref, String digest, Urgency urgency, Tool.Watch outer) throws IOException {
+        Optional<Image> here = store.holdOrAdopt(digest, Origin.of(ref));
         if (here.isPresent()) {
             return here.get();
         }
         return open(ref, urgency, FETCH_PATIENCE, (source, own, work) -> {
-            return turns.take(digest + " of " + ref, urgency, Tool.Watch.NONE, _ -> true, watch -> {
-                Optional<Image> come = store.hold(digest);
+            Predicate<IOException> failsAll = failure -> !(failure instanceof Waiters.Gone);
+            return turns.take(digest + " of " + ref, urgency, outer, failsAll, watch -> {
+                Optional<Image> come = store.hold(digest, source.origin());
                 if (come.isPresent()) {
                     return come.get();
                 }
@@ -107,9 +110,9 @@ final class Fetcher {
                             registry,
                             registries.open(registry.name(), own.tool(), work, patience),
                             store.downloads,
-                            link,
-                            urgency,
-                            work);
+                            link.placeFor(urgency),
+                            work,
+                            ConcurrentHashMap.newKeySet());
                 case ImageRef.Folder _ -> throw new IOException("a root folder has no digest");
             };
             return use.of(source, own, work);

@@ -1,6 +1,7 @@
 package lamplighter.runner.image;
 
 import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,8 @@ import java.util.stream.Stream;
  * layers/KEY/      a layer, in files/
  * partial/         what is coming or going
  * </pre>
+ *
+ * <p>Each image and layer also records the {@link Origin}s that may use it.
  */
 final class ImageStore {
     private static final System.Logger LOG = System.getLogger(ImageStore.class.getName());
@@ -77,16 +81,48 @@ final class ImageStore {
         }
     }
 
-    /** If the image is here, it stays until {@link #release}. Blocks. */
-    Optional<Image> hold(String digest) throws IOException {
+    /** If the image is here, and that origin has shown that it has it, it stays until {@link #release}. Blocks. */
+    Optional<Image> hold(String digest, Origin origin) throws IOException {
+        return holdIf(digest, origin::hasShown);
+    }
+
+    private Optional<Image> holdIf(String digest, Predicate<Path> mayUse) throws IOException {
         if (!images.hold(digest)) {
             return Optional.empty();
         }
-        if (!keysOf(digest).stream().map(layers::folderOf).allMatch(Files::exists)) {
+        if (!mayUse.test(images.folderOf(digest))
+                || !keysOf(digest).stream().map(layers::folderOf).allMatch(Files::exists)) {
             images.release(digest);
             return Optional.empty();
         }
         return Optional.of(readHeld(digest));
+    }
+
+    /**
+     * The same for a reference that is pinned to the image. Earlier releases recorded no origin, and their apps must run without a registry.
+     * So such an image is taken to be from the first origin that asks for it here. Blocks.
+     */
+    Optional<Image> holdOrAdopt(String digest, Origin origin) throws IOException {
+        return holdIf(digest, folder -> (Origin.isUnknown(folder) && adopt(digest, origin)) || origin.hasShown(folder));
+    }
+
+    private boolean adopt(String digest, Origin origin) {
+        synchronized (changing) {
+            if (!Origin.isUnknown(images.folderOf(digest))) {
+                return false;
+            }
+            try {
+                origin.recordIn(images.folderOf(digest));
+                for (String key : keysOf(digest)) {
+                    origin.recordIn(layers.folderOf(key));
+                }
+            } catch (IOException e) { // A full disk must not keep the app from starting.
+                LOG.log(
+                        WARNING,
+                        "the origin of the image sha256:" + digest + " could not be recorded: " + e.getMessage());
+            }
+            return true;
+        }
     }
 
     private Image readHeld(String digest) throws IOException {
@@ -121,21 +157,24 @@ final class ImageStore {
     }
 
     /** The layer is then held. Blocks. */
-    void addLayer(String key, Path made, long size) throws IOException {
+    void addLayer(String key, Path made, Size size) throws IOException {
         synchronized (changing) {
             layers.add(key, made, size);
         }
     }
 
     /** The caller holds the layers. The image is then held. Blocks. */
-    Image add(String digest, Path made, List<String> keys) throws IOException {
+    Image add(String digest, Origin origin, Path made, List<String> keys) throws IOException {
         Files.write(made.resolve(LIST), keys);
+        origin.recordIn(made); // Or it could pass for one of an earlier release.
         synchronized (changing) {
             // Before the image can be held, which may be at once.
             if (!Files.exists(images.folderOf(digest))) {
                 list(digest, keys);
+            } else {
+                origin.recordIn(images.folderOf(digest));
             }
-            images.add(digest, made, 0);
+            images.add(digest, made, Size.NONE);
         }
         return readHeld(digest);
     }
@@ -171,7 +210,8 @@ final class ImageStore {
         images.keys().stream()
                 .filter(images::isHeld)
                 .forEach(digest -> keysOf(digest).forEach(counted::remove));
-        return counted.stream().mapToLong(layers::sizeOf).sum() + more <= disk.bytes() / PARTS_FOR_ONE_KEPT;
+        return counted.stream().map(layers::sizeOf).mapToLong(Size::bytes).sum() + more
+                <= disk.bytes() / PARTS_FOR_ONE_KEPT;
     }
 
     /** Makes what is new outlast a loss of power. Blocks. */

@@ -4,14 +4,15 @@ import static java.lang.System.Logger.Level.INFO;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lamplighter.protocol.agent.slots.Urgency;
+import lamplighter.runner.image.Waiters.Waiter;
 import lamplighter.runner.registry.Registries;
 import lamplighter.runner.registry.SettingsFiles;
 import lamplighter.runner.run.DiskWork;
@@ -35,7 +36,7 @@ public final class Images {
     private final AllowedFolders allowed;
     private final FetchQueue fetches;
     private final Pins pins;
-    private final Map<Wish, List<Consumer<Outcome>>> waiting = new HashMap<>();
+    private final Map<Wish, Waiters> waiting = new HashMap<>();
 
     /** With its urgency, so that it waits behind nothing less urgent. */
     private record Wish(Name name, Urgency urgency) {}
@@ -82,8 +83,18 @@ public final class Images {
         fetches = new FetchQueue(thread, fetchers);
     }
 
-    /** Answers later. Before a fetch, it calls {@code mustWait}. */
-    public void hold(Name name, Urgency urgency, boolean mayFetch, Runnable mustWait, Consumer<Outcome> then) {
+    /**
+     * Answers later. Before a fetch, it calls {@code mustWait}.
+     *
+     * @param isWanted whether the answer still matters. Any thread may ask.
+     */
+    public void hold(
+            Name name,
+            Urgency urgency,
+            boolean mayFetch,
+            BooleanSupplier isWanted,
+            Runnable mustWait,
+            Consumer<Outcome> then) {
         Consumer<Look> found = look -> {
             if (look.held() != null) {
                 then.accept(look.held());
@@ -91,7 +102,7 @@ public final class Images {
                 then.accept(missing(name.reference(), "it is not at hand"));
             } else {
                 mustWait.run();
-                await(new Wish(name, urgency), look.ref(), then);
+                await(new Wish(name, urgency), look.ref(), new Waiter(isWanted, then));
             }
         };
         DiskWork.run(() -> look(name), thread, found, why -> then.accept(missing(name.reference(), why)));
@@ -153,31 +164,33 @@ public final class Images {
                 ref,
                 pinned == null
                         ? null
-                        : store.hold(pinned).map(image -> held(image, pinned)).orElse(null));
+                        : store.holdOrAdopt(pinned, Origin.of(ref))
+                                .map(image -> held(image, pinned))
+                                .orElse(null));
     }
 
     private Held held(Image image, String digest) {
         return new Held(image, digest, () -> store.release(digest));
     }
 
-    private void await(Wish wish, ImageRef ref, Consumer<Outcome> then) {
-        List<Consumer<Outcome>> waiters = waiting.computeIfAbsent(wish, _ -> new ArrayList<>());
-        waiters.add(then);
-        if (waiters.size() == 1 && !fetches.add(ref, wish.urgency(), () -> fetch(wish, ref, waiters))) {
+    private void await(Wish wish, ImageRef ref, Waiter waiter) {
+        Waiters waiters = waiting.computeIfAbsent(wish, _ -> new Waiters());
+        waiters.all.add(waiter);
+        if (waiters.all.size() == 1 && !fetches.add(ref, wish.urgency(), () -> fetch(wish, ref, waiters))) {
             waiting.remove(wish);
-            then.accept(missing(wish.name().reference(), QUEUE_IS_FULL));
+            waiter.then().accept(missing(wish.name().reference(), QUEUE_IS_FULL));
         }
     }
 
     /** On a fetcher's thread. It holds the image itself until the waiters do, or another fetch could evict it in between. */
-    private void fetch(Wish wish, ImageRef ref, List<Consumer<Outcome>> waiters) {
+    private void fetch(Wish wish, ImageRef ref, Waiters waiters) {
         Name name = wish.name();
         String reference = name.reference();
         String pinned = null;
         try {
             pinned = pinOf(name); // Again, since a fetch may have ended during the look.
             String digest = pinned != null ? pinned : fetcher.digestOf(ref, wish.urgency());
-            Image image = fetcher.obtain(reference, ref, digest, wish.urgency());
+            Image image = fetcher.obtain(reference, ref, digest, wish.urgency(), waiters);
             if (pinned == null && !name.isDefined() && !pinHeld(name, digest)) {
                 fetch(wish, ref, waiters); // A fetch of another urgency has pinned it meanwhile.
                 return;
@@ -185,9 +198,9 @@ public final class Images {
             LOG.log(INFO, "the image " + reference + " is pinned to sha256:" + digest);
             thread.execute(() -> {
                 waiting.remove(wish);
-                waiters.forEach(waiter -> {
+                waiters.all.forEach(waiter -> {
                     store.holdOnceMore(digest);
-                    waiter.accept(held(image, digest));
+                    waiter.then().accept(held(image, digest));
                 });
                 store.release(digest);
             });
@@ -197,7 +210,13 @@ public final class Images {
             String what = pinned == null ? reference : "%s, pinned to sha256:%.12s,".formatted(reference, pinned);
             thread.execute(() -> {
                 waiting.remove(wish);
-                waiters.forEach(waiter -> waiter.accept(missing(what, why)));
+                for (Waiter waiter : waiters.all) {
+                    if (e instanceof Waiters.Gone && waiter.isWanted().getAsBoolean()) {
+                        await(wish, ref, waiter); // It came as the fetch was ending.
+                    } else {
+                        waiter.then().accept(missing(what, why));
+                    }
+                }
             });
         }
     }

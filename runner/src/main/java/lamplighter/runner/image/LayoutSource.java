@@ -8,8 +8,8 @@ import lamplighter.runner.tools.Tool;
 /** An OCI layout, whose files are read where they are. */
 record LayoutSource(ImageRef.Layout layout) implements Source {
     @Override
-    public String name() {
-        return layout.folder().toString();
+    public Origin origin() {
+        return Origin.of(layout);
     }
 
     @Override

@@ -7,8 +7,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import lamplighter.protocol.agent.slots.Urgency;
-import lamplighter.protocol.state.app.DefinitionKeys;
+import java.util.Set;
 import lamplighter.runner.registry.Repository;
 import lamplighter.runner.tools.Tool;
 
@@ -16,9 +15,15 @@ import lamplighter.runner.tools.Tool;
  * An image in a registry. Its manifests and its config stay among the downloads for a while, so that a lookup and the fetch after it count as one pull.
  *
  * @param work the fetch's own folder
+ * @param sent the digests of the layers that its own repository has sent to this fetch
  */
 record RegistrySource(
-        ImageRef.Registry ref, Repository repository, Downloads downloads, RightOfWay link, Urgency urgency, Path work)
+        ImageRef.Registry ref,
+        Repository repository,
+        Downloads downloads,
+        RightOfWay.Place link,
+        Path work,
+        Set<String> sent)
         implements Source {
     @FunctionalInterface
     private interface Request {
@@ -26,8 +31,8 @@ record RegistrySource(
     }
 
     @Override
-    public String name() {
-        return DefinitionKeys.sourceOf(ref.name());
+    public Origin origin() {
+        return Origin.of(ref);
     }
 
     @Override
@@ -49,14 +54,33 @@ record RegistrySource(
 
     @Override
     public Path layer(Manifest.Part layer, Tool.Watch watch) throws IOException {
-        Path file = downloads.fileOf(name(), layer.digest());
-        link.run(urgency, file, watch, both -> repository.blob(layer.digest(), layer.size(), file, both));
+        Path file = fileOf(layer);
+        // Another repository of the server may have left the whole file, and then no request for the rest would be
+        // made.
+        if (Files.exists(file)
+                && file.toFile().length() >= layer.size()
+                && !sent.contains(layer.digest())
+                && !saysItHas(layer, watch)) {
+            forget(layer);
+        }
+        link.run(file, watch, both -> repository.blob(layer.digest(), layer.size(), file, both));
+        sent.add(layer.digest());
         return file;
     }
 
     @Override
+    public boolean saysItHas(Manifest.Part layer, Tool.Watch watch) throws IOException {
+        return repository.has(layer.digest(), watch);
+    }
+
+    @Override
     public void forget(Manifest.Part layer) throws IOException {
-        Files.deleteIfExists(downloads.fileOf(name(), layer.digest()));
+        sent.remove(layer.digest());
+        Files.deleteIfExists(fileOf(layer));
+    }
+
+    private Path fileOf(Manifest.Part layer) throws IOException {
+        return downloads.fileOf(origin().server(), layer.digest());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package lamplighter.runner.image;
 
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -32,7 +30,8 @@ final class Shelf {
     /** Begins each new mark. 0.6.1 would take an image's own folder for all its files, but it removes one whose mark it does not know. */
     private static final String LAYERED = "layered ";
 
-    private static final String SIZE = "bytes";
+    private static final String BYTES = "bytes";
+    private static final String FILES = "inodes";
 
     private static final String BOOT =
             Counters.of(Path.of("/proc/sys/kernel/random"), "boot_id").text().strip();
@@ -43,7 +42,7 @@ final class Shelf {
     /** How many hold each. The least recently used is first. */
     private final SequencedMap<String, Integer> holders = new LinkedHashMap<>();
 
-    private final Map<String, Long> sizes = new HashMap<>();
+    private final Map<String, Size> sizes = new HashMap<>();
     private final Set<String> unsynced = new HashSet<>();
 
     /** Blocks. */
@@ -58,13 +57,16 @@ final class Shelf {
                 String mark = Counters.of(one, MARK).text().strip().replace(LAYERED, "");
                 if (mark.equals(EVER) || (mark.equals(BOOT) && unsynced.add(key))) {
                     holders.put(key, 0);
-                    Long size = Longs.tryParse(Counters.of(one, SIZE).text().strip());
-                    sizes.put(key, Objects.requireNonNullElse(size, 0L));
+                    sizes.put(key, new Size(numberIn(one, BYTES), numberIn(one, FILES)));
                 } else {
                     Files.move(one, disk.unusedName());
                 }
             }
         }
+    }
+
+    private static long numberIn(Path folder, String file) {
+        return Counters.of(folder, file).first().orElse(0);
     }
 
     Path folderOf(String key) {
@@ -103,14 +105,15 @@ final class Shelf {
         return holders.getOrDefault(key, 0) > 0;
     }
 
-    synchronized long sizeOf(String key) {
-        return sizes.getOrDefault(key, 0L);
+    synchronized Size sizeOf(String key) {
+        return sizes.getOrDefault(key, Size.NONE);
     }
 
     /** Moves the folder here, unless another was quicker, and holds what is here. Blocks. */
-    void add(String key, Path made, long size) throws IOException {
+    void add(String key, Path made, Size size) throws IOException {
         if (!Files.exists(folderOf(key))) {
-            Files.writeString(made.resolve(SIZE), Long.toString(size));
+            Files.writeString(made.resolve(BYTES), Long.toString(size.bytes()));
+            Files.writeString(made.resolve(FILES), Long.toString(size.files()));
             Files.writeString(made.resolve(MARK), LAYERED + BOOT);
             Files.move(made, disk.subfolder(name).resolve(key));
             unsynced.add(key);

@@ -6,8 +6,8 @@ import lamplighter.runner.tools.Tool;
 
 /** Where one fetch gets an image's parts. The caller checks their digests. Every call blocks. */
 interface Source {
-    /** Sources of one name can stand in for each other: they have the same servers. */
-    String name();
+    /** Sources of one {@linkplain Origin#server server} can stand in for each other. */
+    Origin origin();
 
     /** Of the manifest or the index that its tag names now. */
     String digest(Tool.Watch watch) throws IOException;
@@ -18,6 +18,11 @@ interface Source {
 
     /** Only in that layer's turn. */
     Path layer(Manifest.Part layer, Tool.Watch watch) throws IOException;
+
+    /** Whether it says that it has the layer. That counts only from a server which has sent the layer before. */
+    default boolean saysItHas(Manifest.Part layer, Tool.Watch watch) throws IOException {
+        return false;
+    }
 
     /** The layer's file is of no more use: it is unpacked, or wrong. */
     default void forget(Manifest.Part layer) throws IOException {}

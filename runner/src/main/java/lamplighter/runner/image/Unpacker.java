@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.runner.tools.EmptyNetwork;
 import lamplighter.runner.tools.IdRange;
@@ -20,7 +20,8 @@ import lamplighter.runner.tools.Tool;
  * read-only, and that folder. Every call blocks.
  *
  * <p>Most layers mean the same above any others, and tar unpacks those. The rest leave out a folder's own entry, write through a link of a lower
- * layer, or link to a file there. umoci applies such a layer to the overlay of those below.
+ * layer, or link to a file there. umoci applies such a layer to the overlay of those below. It also gets the archives that tar
+ * misreads without a complaint: those with a name that comes twice, and those that stop before their end is marked.
  *
  * @param made an empty folder, in which {@link ImageStore#LAYERS_FILES} is made
  * @param work another
@@ -53,12 +54,23 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
             [ "$sum" = "$0 */archive" ] || { echo %s; exit; }
             """.formatted(WRONG_DIGEST);
 
+    /** An archive chooses how much memory its headers take. Each program may have so many KiB, and zstd's largest window takes half. */
+    private static final int MOST_MEMORY = 256 << 10;
+
+    /** umoci remembers the name of every file. */
+    private static final int MOST_MEMORY_OF_UMOCI = 768 << 10;
+
+    /** Lists the programs, and says the layer's {@link Size}. */
+    private static final String MEASURE =
+            "find /layer -type f -perm /111 -fprintf /work/programs '%P\\0' && du -sB1 /layer && du -s --inodes /layer";
+
     private static final String ALONE = CHECK + """
             rights=-all,+chown,+dac_override,+fowner,+fsetid,+mknod,+setfcap
             said=$({
               setpriv --reuid=%1$d --regid=%1$d --clear-groups --inh-caps=$rights --ambient-caps=$rights \\
                 tar --extract --file=/archive --use-compress-program='zstd -cf' --directory=/layer --warning=none \\
                 --same-owner --numeric-owner --same-permissions --delay-directory-restore --xattrs \\
+                --verbose --block-number --index-file=/work/entries \\
                 --xattrs-include='user.*' --xattrs-include=security.capability --xattrs-include='system.posix_acl_*'
               echo "status $?"
             } 2>&1 | tail -c 4096)
@@ -70,8 +82,11 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
             find /layer \\( -uid %1$d -o -path /layer/.wh..wh..opq -o -name '.wh.*' \\
                 \\( ! -type f -o -name .wh. -o -name .wh.. -o -name .wh... \\) \\) -fprint /work/odd -quit \\
               , -name '.wh.*' -fprintf /work/whiteouts '%%P\\0' , %3$s || exit
-            if [ -s /work/odd ]; then echo %2$s; else du -sB1 /layer; fi
-            """.formatted(IMPLIED, NEEDS_OTHERS, LOWER_IDS);
+            names() { sed -E '$d; s/^block [0-9]+: //; \\,^\\.?/*$,d' /work/entries; }
+            entries=$(($(names | grep -cv '/$') + $(names | grep '/$' | sort -u -S 16M -T /work | wc -l)))
+            if [ -s /work/odd ] || [ "$entries" != "$(find /layer -mindepth 1 -printf . | wc -c)" ] ||
+              ! tail -n 1 /work/entries | grep -q 'Block of NULs'; then echo %2$s; else %4$s; fi
+            """.formatted(IMPLIED, NEEDS_OTHERS, LOWER_IDS, MEASURE);
 
     /** Older releases of umoci read no zstd. */
     private static final String DECOMPRESS =
@@ -81,7 +96,7 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
     private static final String APPLY =
             "umask 022; umoci --log=error raw unpack --image /work/view:" + Layouts.TAG + " /layer";
 
-    private static final String FINISH = "find /layer " + LOWER_IDS + " && du -sB1 /layer";
+    private static final String FINISH = "find /layer " + LOWER_IDS + " && " + MEASURE;
 
     /** The archive is not the one that the manifest names. */
     static final class WrongDigest extends IOException {
@@ -92,20 +107,26 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
         }
     }
 
+    /** Fails unless the archive has that digest. */
+    void check(String digest, Tool.Watch watch) throws IOException {
+        var _ = jailed(CHECK, digest, made, watch);
+    }
+
     /** Returns the layer's size, or nothing if it needs those below it. */
-    OptionalLong alone(String digest, Tool.Watch watch) throws IOException {
+    Optional<Size> alone(String digest, Tool.Watch watch) throws IOException {
         Path files = Files.createDirectory(made.resolve(ImageStore.LAYERS_FILES));
         String said = jailed(ALONE, digest, files, watch);
         Path whiteouts = work.resolve("whiteouts");
         if (said.equals(NEEDS_OTHERS) || Files.size(whiteouts) > Whiteouts.MOST_LIST_BYTES) {
-            return OptionalLong.empty();
+            return Optional.empty();
         }
+        FileCapabilities.dropNetRaw(files, work.resolve("programs"), watch);
         Whiteouts.convert(files, whiteouts);
-        return OptionalLong.of(Disk.total(said));
+        return Optional.of(Size.parse(said));
     }
 
     /** Returns the layer's size. */
-    long above(Layers below, String digest, Tool.Watch watch) throws IOException {
+    Size above(Layers below, String digest, Tool.Watch watch) throws IOException {
         Path files = Files.createDirectory(made.resolve(ImageStore.LAYERS_FILES));
         String plain = Layouts.hexOf(
                 "sha256:" + jailed(DECOMPRESS, digest, files, watch).split(" ", 2)[0]);
@@ -119,7 +140,9 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
         Path overlays = Files.createDirectory(made.resolve("overlay"));
         var _ = below.change(files, overlays, root -> jailed(APPLY, digest, root, watch));
         Files.move(overlays, work.resolve("overlay"));
-        return Disk.total(jailed(FINISH, digest, files, watch));
+        Size size = Size.parse(jailed(FINISH, digest, files, watch));
+        FileCapabilities.dropNetRaw(files, work.resolve("programs"), watch);
+        return size;
     }
 
     private String jailed(String script, String digest, Path layer, Tool.Watch watch) throws IOException {
@@ -128,7 +151,8 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
         RIGHTS.forEach(right -> command.addAll(List.of("--cap-add", "cap_" + right)));
         command.addAll(List.of("--ro-bind", archive.toString(), "/archive"));
         command.addAll(List.of("--bind", layer.toString(), "/layer", "--bind", work.toString(), "/work"));
-        command.addAll(List.of("--remount-ro", "/", "sh", "-c", Tool.STEP_DOWN + script, digest));
+        String limit = "ulimit -d %d || exit\n".formatted(script.equals(APPLY) ? MOST_MEMORY_OF_UMOCI : MOST_MEMORY);
+        command.addAll(List.of("--remount-ro", "/", "sh", "-c", Tool.STEP_DOWN + limit + script, digest));
         // bwrap's mounts, and their end, take a lock that every container's start needs.
         String said = new String(tool.unranked().run(command, "", WORK_TIME, watch), UTF_8).strip();
         if (said.equals(WRONG_DIGEST)) {

@@ -40,6 +40,11 @@ public final class Registries {
         return new Repository(this, Scopes.fullName(name), new Curl(tool, files, work), patience);
     }
 
+    /** @param name of an image, with no tag or digest. All the spellings of one repository give the same. */
+    public static String fullName(String name) {
+        return Scopes.fullName(name);
+    }
+
     private static <K, V> Map<K, V> memory(int most) {
         return CacheBuilder.newBuilder()
                 .maximumSize(most)

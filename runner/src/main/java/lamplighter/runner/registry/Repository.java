@@ -76,6 +76,17 @@ public final class Repository {
         }
     }
 
+    /** Whether it says that it has the blob. False after a refusal, which may also mean that it takes no such question. */
+    public boolean has(String digest, Tool.Watch watch) throws IOException {
+        Path head = Files.createTempFile(curl.work(), "", ".head");
+        try {
+            get(conf.endpoints(name, true), "blobs/sha256:" + digest, Transfer.ofHead(head, patience), watch);
+            return true;
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
     /** Fails unless the machine's policy on signatures allows that manifest, which has those layers. */
     public void checkPolicy(String digest, List<String> layers, Tool.Watch watch) throws IOException {
         new SignaturePolicy(known.files, curl.tool()).check(name, digest, layers, curl.work(), watch);
@@ -111,7 +122,7 @@ public final class Repository {
     }
 
     private void getFrom(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch) throws IOException {
-        var ration = new Registries.Ration(endpoint.host(), transfer.resumes);
+        var ration = new Registries.Ration(endpoint.host(), path.startsWith("blobs/"));
         Long until = known.rationedUntil.get(ration);
         if (until != null && until - System.nanoTime() > 0) {
             throw rationed(Duration.ofNanos(until - System.nanoTime()));
@@ -213,7 +224,7 @@ public final class Repository {
             options.add(new Option("fail", "")); // Or the words of an error would join the file.
         } else {
             Files.deleteIfExists(transfer.file);
-            options.add(Option.header("Accept", MANIFEST_TYPES));
+            options.add(transfer.wantsBody ? Option.header("Accept", MANIFEST_TYPES) : new Option("head", ""));
         }
         if (login != null) {
             options.add(Option.header("Authorization", login));

@@ -22,6 +22,7 @@ final class Transfer {
 
     final Path file;
     final boolean resumes;
+    final boolean wantsBody;
     private final long mostBytes;
     private final Duration patience;
 
@@ -31,20 +32,25 @@ final class Transfer {
     private boolean hasGrown;
     private Duration idle = Duration.ZERO;
 
-    private Transfer(Path file, boolean resumes, long mostBytes, Duration patience) {
+    private Transfer(Path file, boolean resumes, boolean wantsBody, long mostBytes, Duration patience) {
         this.file = file;
         this.resumes = resumes;
+        this.wantsBody = wantsBody;
         this.mostBytes = mostBytes;
         this.patience = patience;
         reached = resumes ? file.toFile().length() : 0;
     }
 
     static Transfer ofDocument(Path file, Duration patience) {
-        return new Transfer(file, false, MOST_DOCUMENT_BYTES, patience);
+        return new Transfer(file, false, true, MOST_DOCUMENT_BYTES, patience);
+    }
+
+    static Transfer ofHead(Path file, Duration patience) {
+        return new Transfer(file, false, false, MOST_DOCUMENT_BYTES, patience);
     }
 
     static Transfer ofBlob(Path file, long size, Duration patience) {
-        return new Transfer(file, true, size, patience);
+        return new Transfer(file, true, true, size, patience);
     }
 
     /** For one request. */

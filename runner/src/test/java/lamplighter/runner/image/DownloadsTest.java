@@ -156,7 +156,7 @@ class DownloadsTest {
     @Test
     void anOrphanTakesALayerOverFromAStandingFetch() throws Exception {
         forBase(request -> {
-            if (request.path().contains("/standing/")) {
+            if (request.path().contains("/standing/") && !request.isHead()) {
                 gate.await();
             }
             request.serve();

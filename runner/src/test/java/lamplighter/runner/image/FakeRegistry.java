@@ -31,7 +31,8 @@ final class FakeRegistry implements AutoCloseable {
         void handle(Request request) throws IOException, InterruptedException;
     }
 
-    record Request(String path, Map<String, String> headers, String body, Path layout, OutputStream out) {
+    record Request(
+            boolean isHead, String path, Map<String, String> headers, String body, Path layout, OutputStream out) {
         String header(String name) {
             return headers.getOrDefault(name, "");
         }
@@ -53,7 +54,7 @@ final class FakeRegistry implements AutoCloseable {
             byte[] all = Files.readAllBytes(layout.resolve("blobs/sha256").resolve(digest));
             String range = "Content-Range: bytes %d-%d/%d".formatted(start, all.length - 1, all.length);
             head(start == 0 ? 200 : 206, all.length - start, start == 0 ? new String[0] : new String[] {range});
-            out.write(all, start, Math.min(most, all.length - start));
+            out.write(all, start, isHead ? 0 : Math.min(most, all.length - start));
         }
 
         void reply(int status, String text, String... lines) throws IOException {
@@ -92,14 +93,18 @@ final class FakeRegistry implements AutoCloseable {
         return ImageRef.parse(host() + "/" + repository + ":" + tag);
     }
 
+    /** Those that ask for a body. */
     List<Request> requestsFor(String part) {
-        return requests.stream().filter(request -> request.path.contains(part)).toList();
+        return requests.stream()
+                .filter(request -> !request.isHead && request.path.contains(part))
+                .toList();
     }
 
     private void answer(Socket client) {
         try (client) {
             var in = new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1));
-            if (!Character.isLetter(in.read())) { // TLS, which is tried first.
+            int first = in.read();
+            if (!Character.isLetter(first)) { // TLS, which is tried first.
                 client.getOutputStream().write("HTTP/1.1 400 \r\n\r\n".getBytes(ISO_8859_1));
                 return;
             }
@@ -113,7 +118,7 @@ final class FakeRegistry implements AutoCloseable {
             while (body.length() < Integer.parseInt(headers.getOrDefault("content-length", "0"))) {
                 body.append((char) in.read());
             }
-            var request = new Request(path, headers, body.toString(), layout, client.getOutputStream());
+            var request = new Request(first == 'H', path, headers, body.toString(), layout, client.getOutputStream());
             requests.add(request);
             if (path.equals("/v2/")) {
                 request.reply(200, "{}");

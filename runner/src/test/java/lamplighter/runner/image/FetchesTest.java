@@ -50,7 +50,7 @@ class FetchesTest {
             var name = new Images.Name("localhost/shop", true, "shop", null);
             for (int i = 0; i < 2; i++) {
                 var outcome = new CompletableFuture<Images.Outcome>();
-                thread.execute(() -> images.hold(name, WANTED, true, () -> {}, outcome::complete));
+                thread.execute(() -> images.hold(name, WANTED, true, () -> true, () -> {}, outcome::complete));
 
                 assertThat(outcome)
                         .succeedsWithin(Duration.ofMinutes(1))
@@ -81,7 +81,7 @@ class FetchesTest {
                     fetch -> fetchers.add(Thread.ofPlatform().start(fetch)));
             for (String app : List.of("a", "b", "c")) {
                 var name = new Images.Name("localhost/shop", true, app, "0".repeat(64));
-                thread.execute(() -> images.hold(name, WANTED, true, () -> {}, outcomes::add));
+                thread.execute(() -> images.hold(name, WANTED, true, () -> true, () -> {}, outcomes::add));
             }
             eventually(
                     "each downloads or waits",
@@ -99,6 +99,25 @@ class FetchesTest {
 
             assertThat(calls).hasSize(1);
             assertThat(outcomes).allMatch(outcome -> outcome.toString().contains("refused"));
+        }
+    }
+
+    @Test
+    void aFetchThatNobodyAwaitsEnds(@TempDir Path dir) throws IOException {
+        var hung = new Tool(List.of("sh", "-c", "case \"$*\" in *curl*) exec sleep 600 ;; esac; exec \"$@\"", "sh"));
+        try (var thread = Executors.newSingleThreadExecutor()) {
+            var images = new Images(
+                    dir.resolve("images"),
+                    List.of(),
+                    _ -> hung,
+                    thread,
+                    Thread.ofPlatform().daemon()::start);
+            var name = new Images.Name("localhost/shop", true, "shop", "0".repeat(64));
+            var outcome = new CompletableFuture<Images.Outcome>();
+
+            thread.execute(() -> images.hold(name, WANTED, true, () -> false, () -> {}, outcome::complete));
+
+            assertThat(outcome).succeedsWithin(Duration.ofMinutes(3)).asString().contains("nothing waits for it");
         }
     }
 

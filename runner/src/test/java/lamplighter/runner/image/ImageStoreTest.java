@@ -87,6 +87,15 @@ class ImageStoreTest {
     }
 
     @Test
+    void anImageOfTooManyFilesIsRefusedAndEvictsNothing() throws IOException {
+        fetchAndRelease(shop.build("idle", "empty", megabytes("idle", 1)), WANTED);
+
+        assertThatThrownBy(() -> obtain(fetcher, shop.build("many", "empty", "seq 3000 | xargs touch" + ALL), WANTED))
+                .hasMessage("it has more than 1000 files");
+        assertThat(here("idle")).containsExactly("idle");
+    }
+
+    @Test
     void keptImagesGoLastAndTheLeastWantedOfThemFirst() throws IOException {
         for (String tag : List.of("most", "least", "unkept")) {
             fetchAndRelease(shop.build(tag, "empty", megabytes(tag, 20)), WANTED);
@@ -152,6 +161,8 @@ class ImageStoreTest {
         assertThat(image.command()).containsExactly("serve");
         assertThat(shop.filesOf(image)).isEqualTo(shop.filesByUmoci(ref));
         assertThat(fetcher.lookUp(away).volumes()).containsExactly("/data");
+        assertThatThrownBy(() -> obtain(fetcher, ImageRef.parse("127.0.0.1:1/other@sha256:" + digest), WANTED))
+                .hasMessageContaining("cannot be reached");
     }
 
     private static String megabytes(String file, int count) {
@@ -170,7 +181,7 @@ class ImageStoreTest {
     private List<String> here(String... tags) throws IOException {
         var here = new ArrayList<String>();
         for (String tag : tags) {
-            Optional<Image> image = fetcher.store.hold(digestOf(tag));
+            Optional<Image> image = fetcher.store.hold(digestOf(tag), Origin.of(new ImageRef.Layout(shop.layout, tag)));
             if (image.isPresent()) {
                 here.add(tag);
                 fetcher.store.release(digestOf(tag));

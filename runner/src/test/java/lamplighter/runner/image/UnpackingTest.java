@@ -76,6 +76,14 @@ class UnpackingTest {
                 argumentSet(
                         "a link for a folder, and the reverse", false, "ln -s tmp srv; mkdir bin; touch bin/x" + ALL),
                 argumentSet("a file deleted and made anew", false, "touch .wh.bin; echo file >bin" + ALL),
+                argumentSet(
+                        "a folder that comes twice",
+                        false,
+                        "mkdir srv; touch srv/a; pack .; pack --no-recursion ./srv"),
+                argumentSet(
+                        "a file in place of its own link",
+                        true,
+                        "ln -s /dev/null conf; pack .; rm conf; echo on >conf; pack ./conf"),
                 argumentSet("an opaque root", true, "touch .wh..wh..opq only" + ALL),
                 argumentSet(
                         "folders left out",
@@ -109,6 +117,56 @@ class UnpackingTest {
                 .isEqualTo(second.files().topFirst().get(2));
         assertThat(shop.filesOf(first)).contains("./tmp d 1777");
         assertThat(shop.filesOf(second)).contains("./tmp d 700");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"truncate -s 1800 ../layer.tar", "bzip2 ../layer.tar; mv ../layer.tar.bz2 ../layer.tar"})
+    void aLayerOfWhichTarWouldShowOnlyAPartIsRefused(String spoil) throws IOException {
+        var ref = shop.build("app", "base", "echo 1 >a; echo 2 >b; tar -cf ../layer.tar --format=ustar .; " + spoil);
+
+        assertThatThrownBy(() -> obtain(fetcher, ref, WANTED)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aHeaderThatWouldFillTheMemoryIsRefused() throws IOException {
+        shop.sh("""
+                python3 - <<'END' | zstd -1 >huge.tar.zst
+                import sys, tarfile
+                size, out = 400 << 20, sys.stdout.buffer
+                header = tarfile.TarInfo("header")
+                header.type, header.size = tarfile.XHDTYPE, size
+                start = b"%d comment=" % size
+                out.write(header.tobuf(tarfile.USTAR_FORMAT) + start + b"x" * ((1 << 20) - len(start)))
+                for _ in range(398): out.write(b"x" * (1 << 20))
+                out.write(b"x" * ((1 << 20) - 1) + b"\\n" + tarfile.TarInfo("file").tobuf() + bytes(1024))
+                END
+                """);
+        Path archive = shop.dir.resolve("huge.tar.zst");
+        var unpacker = new Unpacker(
+                new Tool(List.of()),
+                archive,
+                Files.createDirectory(shop.dir.resolve("made")),
+                Files.createDirectory(shop.dir.resolve("work")));
+
+        assertThat(unpacker.alone(
+                        Hashing.sha256().hashBytes(Files.readAllBytes(archive)).toString(), Tool.Watch.NONE))
+                .isEmpty();
+    }
+
+    /** The second layer leaves its folder out, so umoci unpacks it. */
+    @ParameterizedTest
+    @ValueSource(strings = {".", "tmp/server"})
+    void aProgramLosesNetRawAndKeepsItsOtherCapabilities(String packed) throws IOException {
+        var ref = shop.build("app", "base", """
+                mkdir tmp; touch tmp/server; chmod 755 tmp/server
+                python3 -c 'import os, struct; os.setxattr("tmp/server", "security.capability", struct.pack("<5I", 0x2000001, 0x2400, 0, 0, 0))'
+                pack\s""" + packed);
+
+        String value = shop.within(
+                obtain(fetcher, ref, WANTED),
+                "python3 -c 'import os, sys; print(os.getxattr(sys.argv[1], \"security.capability\").hex())' $1/tmp/server");
+
+        assertThat(value).startsWith("01000002" + "00040000");
     }
 
     @Test
@@ -211,6 +269,6 @@ class UnpackingTest {
         byte[] index = Json.encode(Map.of("manifests", entries));
         String digest = Hashing.sha256().hashBytes(index).toString();
         Files.write(shop.layout.resolve("blobs/sha256/" + digest), index);
-        return fetcher.obtain("index", new ImageRef.Layout(shop.layout, ""), digest, WANTED);
+        return fetcher.obtain("index", new ImageRef.Layout(shop.layout, ""), digest, WANTED, Tool.Watch.NONE);
     }
 }

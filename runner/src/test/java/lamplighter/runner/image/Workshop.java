@@ -72,7 +72,7 @@ final class Workshop {
 
     /** Holds it. */
     static Image obtain(Fetcher fetcher, ImageRef ref, Urgency urgency) throws IOException {
-        return fetcher.obtain(ref.toString(), ref, fetcher.digestOf(ref, urgency), urgency);
+        return fetcher.obtain(ref.toString(), ref, fetcher.digestOf(ref, urgency), urgency, Tool.Watch.NONE);
     }
 
     String filesOf(Image image) throws IOException {

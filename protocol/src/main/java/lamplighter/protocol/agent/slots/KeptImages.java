@@ -89,17 +89,18 @@ final class KeptImages {
         var answer = new HeirNote.Keeping(new TreeSet<>(), new TreeSet<>());
         Cost coming = Cost.NONE;
         for (HeirNote.Slot slot : slots) {
-            List<String> digests = slot.images().stream().map(AppImage::digest).toList();
-            digests.stream()
-                    .filter(digest -> fetched.getOrDefault(digest, false))
-                    .forEach(answer.digests()::add);
-            if (digests.stream().allMatch(digest -> fetched.getOrDefault(digest, true))
+            slot.images().forEach(image -> answer.digests().add(image.digest()));
+            if (slot.images().stream().allMatch(image -> fetched.getOrDefault(image.key(), true))
                     && usage.hasMemoryFor(coming.plus(slot.cost()))) {
                 coming = coming.plus(slot.cost());
             } else {
                 answer.refused().add(slot.slot());
             }
         }
+        slots.stream()
+                .flatMap(slot -> slot.images().stream())
+                .filter(image -> !fetched.getOrDefault(image.key(), false))
+                .forEach(image -> answer.digests().remove(image.digest()));
         return answer;
     }
 }

@@ -235,7 +235,7 @@ final class StandingHeirs {
 
     private void tell(int heir, List<HeirNote.Slot> slots) {
         var contents = new TreeSet<String>();
-        slots.forEach(slot -> slot.toKeep().forEach(image -> contents.add(slot.slot() + " " + image.digest())));
+        slots.forEach(slot -> slot.toKeep().forEach(image -> contents.add(slot.slot() + " " + image.key())));
         slots.forEach(slot -> contents.add(slot.slot() + " " + slot.sequence()));
         Told last = toldByHeir.get(heir);
         if (last == null

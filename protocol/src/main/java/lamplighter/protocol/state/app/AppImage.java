@@ -15,6 +15,11 @@ public record AppImage(
         String digest,
         int perMinute,
         @Nullable Boolean hasVolume) {
+    /** What a box has or lacks. The digest is not enough, since each repository must show that it has the build. */
+    public String key() {
+        return digest + " " + image;
+    }
+
     /** All that a fetch needs. */
     public Definition asDefinition() {
         return new Definition(0, new TreeMap<>(Map.of("image", image)), digest);
