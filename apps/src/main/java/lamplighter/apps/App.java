@@ -298,7 +298,7 @@ final class App {
         volume.open(known.volume(), opening -> {
             switch (opening) {
                 case HeldVolume.Opening.Open(LoadedVolume opened)
-                when known.volume() != null && isUntried(known) -> snapshotFirst(known, opened);
+                when lacksCheckpoint() -> snapshotFirst(known, opened);
                 case HeldVolume.Opening.Open _ -> queue(known);
                 case HeldVolume.Opening.Unavailable _ -> stateWasRead(new AppTenure.State.Unavailable());
                 case HeldVolume.Opening.Lost(String why) -> {
@@ -317,7 +317,7 @@ final class App {
             traffic.execute(() -> openVolume(known));
             return;
         }
-        volume.snapshotBefore(versions.next(), opened, isTaken -> {
+        volume.checkpoint.take(versions.next(), opened, isTaken -> {
             if (isTaken) {
                 queue(known);
             } else {
@@ -333,15 +333,23 @@ final class App {
         barIfObjected(objection);
     }
 
-    /** Whether its next run is of a deploy, or of a version that was set and has yet to take over from an older one. */
-    private boolean isUntried(AppTenure.State.Known known) {
-        return versions.hasTrial() || new NextRun(versions.next(), known.fallback()).isUntried();
+    private boolean lacksCheckpoint() {
+        Definition next = versions.next();
+        return !next.folders().isEmpty() && versions.isUntried(next) && !volume.checkpoint.isTakenFor(next);
+    }
+
+    /** A job's result leaves its run even if it fails, unless it is on trial. So its writes are not provisional. */
+    private LoadedVolume.Terms termsFor(Definition version) {
+        boolean isProvisional = box.volumes.canTakeBack && (versions.hasTrial() || !job.mayBe(version));
+        return new LoadedVolume.Terms(
+                versions.foldersToCheck(version), isProvisional ? volume.checkpoint.idFor(version) : null);
     }
 
     /** While it is queued, its volume may end, or its next version get folders. It then begins again, and the answer is false. */
     boolean hasVolumeFor(Definition version) {
         if (volume.isReadyFor(version)
-                && version.folders().equals(versions.next().folders())) {
+                && version.folders().equals(versions.next().folders())
+                && !lacksCheckpoint()) {
             return true;
         }
         versions.completed(version);
@@ -375,6 +383,7 @@ final class App {
     /** False if the box has no place for another run. */
     boolean launch(Definition definition) {
         WatchedRun run = newRun(definition);
+        Optional.ofNullable(volume.forRunOf(definition)).ifPresent(files -> files.setNextMount(termsFor(definition)));
         if (!run.launch(box.habitsOf(definition), false)) {
             return false;
         }
@@ -402,6 +411,7 @@ final class App {
             job.tryIfOwed(definition);
         }
         volume.runLaunched(definition);
+        volume.checkpoint.runLaunched(definition);
         visitors.runLaunched();
         health.launched(definition);
         setAwake(true);

@@ -44,6 +44,9 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     private record Expected(Notice notice, LoadedVolume volume) {}
 
     final VolumeSurvey survey;
+    /** Whether a head may name a checkpoint, as from bucket format 5. Any thread may set it. */
+    volatile boolean canTakeBack;
+
     private final BoxContext box;
     private final Scheduler traffic;
     private final AppEvents events;

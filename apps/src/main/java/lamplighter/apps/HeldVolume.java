@@ -14,7 +14,6 @@ import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.VolumeUse;
-import lamplighter.volume.Retention;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +48,8 @@ final class HeldVolume implements LoadedVolume.Holder {
     }
 
     private record Loss(String why, LocalTick foundAt) {}
+
+    final Checkpoint checkpoint = new Checkpoint(this);
 
     private final BoxVolumes volumes;
     private final AppTenure tenure;
@@ -215,7 +216,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     }
 
     /**
-     * A deploy that brings a folder has succeeded. The app gets no visitor until the bucket has that, since an heir would run the old
+     * A version that brings a folder has become ready. The app gets no visitor until the bucket has that, since an heir would run the old
      * version, and not find what this one had confirmed there.
      */
     void awaitVerdict(Runnable stored) {
@@ -287,6 +288,10 @@ final class HeldVolume implements LoadedVolume.Holder {
             isSaved.accept(!wasInUse);
             return;
         }
+        if (volume.isProvisional()) {
+            takeBack(volume, () -> isSaved.accept(true));
+            return;
+        }
         steps++;
         owesMark = true;
         volume.measure();
@@ -295,6 +300,15 @@ final class HeldVolume implements LoadedVolume.Holder {
             recordMark();
             isSaved.accept(isSettled);
         });
+    }
+
+    /** Its next opening does that. One follows at once, so that no export or backup has the writes of a version that failed. */
+    private void takeBack(LoadedVolume volume, Runnable done) {
+        steps++;
+        volume.closeThen(() -> traffic.execute(() -> {
+            steps--;
+            open(volume.volume(), _ -> done.run());
+        }));
     }
 
     private void recordMark() {
@@ -357,15 +371,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         }
     }
 
-    /** Before a run of a version that has never served. A repeat under the same tenure takes no other. */
-    void snapshotBefore(Definition version, LoadedVolume volume, Consumer<Boolean> isTaken) {
-        snapshot(
-                volume,
-                VolumeEdit.taking(Retention.DEPLOY.id(version.version() + "-" + Long.toHexString(tenure.generation()))),
-                isTaken);
-    }
-
-    private void snapshot(LoadedVolume volume, VolumeEdit edit, Consumer<Boolean> isTaken) {
+    void snapshot(LoadedVolume volume, VolumeEdit edit, Consumer<Boolean> isTaken) {
         steps++;
         volume.edit(edit, taken -> {
             steps--;
@@ -470,9 +476,9 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     // An upgrade in place.
 
-    /** False during an opening or a last save. */
+    /** False during an opening or a last save, and while writes are provisional. */
     boolean isAtRest() {
-        return steps == 0 && (loaded != null || !isInUse);
+        return steps == 0 && (loaded == null ? !isInUse : !loaded.isProvisional());
     }
 
     LoadedVolume.@Nullable Saved save() {

@@ -49,6 +49,15 @@ public final class LoadedVolume {
     /** As an agent passes it to its successor, while it is open. It is a stored format. */
     public record Saved(int handle, AppVolume volume, boolean isMounted, long lastChanges) {}
 
+    /**
+     * For a run of a version that has never served.
+     *
+     * @param foldersToCheck those that a link of its image must not lose or hide
+     * @param checkpoint the snapshot after which its writes are provisional
+     */
+    public record Terms(
+            @Nullable List<String> foldersToCheck, @Nullable String checkpoint) {}
+
     /** Whoever it is open for. */
     interface Holder {
         /** Calls back once a save may be sent. Of those that wait, the one that was saved longest ago goes first. */
@@ -97,6 +106,8 @@ public final class LoadedVolume {
     private @Nullable End end;
     private long openedAt;
     private boolean isMounted;
+    private Terms nextMount = new Terms(null, null);
+    private boolean isProvisional;
 
     /** What the last save of the latest run must cover. */
     private long lastChanges;
@@ -230,7 +241,45 @@ public final class LoadedVolume {
         want(written());
     }
 
+    /** Before a run is started. */
+    void setNextMount(Terms terms) {
+        nextMount = terms;
+    }
+
+    public Terms nextMount() {
+        return nextMount;
+    }
+
+    /** If the run has a checkpoint, the first save that is asked for makes its writes stay. */
+    void runLaunched() {
+        isProvisional |= nextMount.checkpoint() != null;
+    }
+
+    /** Whether nothing has left the latest run, so that the next opening takes its writes back. */
+    boolean isProvisional() {
+        return isProvisional;
+    }
+
+    /** Has provisional writes stay, though no output waits. */
+    void confirm() {
+        if (isProvisional) {
+            saveWritten();
+            isProvisional = false;
+        }
+    }
+
+    /** Has its keeper save what is left and end it, however long that takes. Provisional writes are not confirmed by that. */
+    void closeThen(Runnable ended) {
+        kept.close();
+        var _ = begin(_ -> false, _ -> ended.run());
+    }
+
+    long saved() {
+        return kept.saved();
+    }
+
     private void want(long changes) {
+        isProvisional &= isSaved(changes) || end != null;
         if (!isSaved(changes) && (unsavedSince == null || !isAwaited())) {
             unsavedSince = traffic.now();
         }
@@ -244,7 +293,7 @@ public final class LoadedVolume {
 
     /** About once a second. */
     void lookForChanges() {
-        if (unsavedSince == null && !isSaved(written())) {
+        if (unsavedSince == null && !isProvisional && !isSaved(written())) {
             unsavedSince = traffic.now();
         }
     }

@@ -63,6 +63,11 @@ final class NextVersion {
         return without != null && !FolderPaths.areWithin(version.folders(), without.folders());
     }
 
+    /** Whether that version is to take over from one that has served. */
+    boolean isUntried(Definition version) {
+        return trial != null || (!given().served().isEmpty() && !hasServed(version));
+    }
+
     boolean hasServed(Definition version) {
         return given().served().stream().anyMatch(one -> one.version() == version.version());
     }

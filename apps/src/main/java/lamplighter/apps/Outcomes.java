@@ -79,8 +79,9 @@ final class Outcomes {
         } else if (exit == AppRun.Exit.CLEAN && job.mayBe(run.definition())) {
             jobSucceeded(why, run);
         } else if (run.isOnTrial() && !run.activity.hasBegun()) {
-            trialFailed(fault, exit);
-        } else if (blamesItsVersion(run, exit) && versions.fallBack(run.definition(), fault)) {
+            trialFailed(fault + app.volume.checkpoint.whatStays(), exit);
+        } else if (blamesItsVersion(run, exit)
+                && versions.fallBack(run.definition(), fault + app.volume.checkpoint.whatStays())) {
             fellBack(fault);
         } else {
             failed(fault, run.launchedAt, run.activity.hasBegun(), run.hasRequests());

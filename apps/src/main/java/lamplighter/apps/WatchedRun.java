@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import lamplighter.protocol.agent.slots.AppTenure;
@@ -361,6 +362,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         state = State.READY;
         if (!activity.hasBegun()) {
             activity.began(start == null ? host.startTimeout() : endStart());
+            confirmWrites();
             app.woke(this, check != null);
         }
         app.serveWaiting();
@@ -425,6 +427,9 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         hangs().clear();
         unfinished().cancelProbes();
         forwarded.forEach(AppRequest::noteRunIsGone);
+        if (exit == AppRun.Exit.CLEAN && !wasTold && app.job.mayBe(definition())) {
+            confirmWrites();
+        }
         app.volume.awaitLastSave(isSaved -> {
             if (isSaved || wasTold || exit != AppRun.Exit.CLEAN) {
                 app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
@@ -432,6 +437,11 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
                 app.gone(why + ", but what it wrote is not known to be saved", null, false, AppRun.Exit.INTERRUPTED);
             }
         });
+    }
+
+    /** It has become ready, or has finished its job. */
+    private void confirmWrites() {
+        Optional.ofNullable(tenure.volume()).ifPresent(LoadedVolume::confirm);
     }
 
     Definition definition() {

@@ -221,6 +221,12 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private void mountNext() {
         if (nextMount != null && loaded != null) {
             wasMounted = true;
+            if (nextMount.checkpoint() != null && saver != null) {
+                saver.volume().beginProvisional(nextMount.checkpoint());
+                // So that output waits even if the run has written nothing yet.
+                loaded.index().tree().progress().countHold();
+                changed();
+            }
             mounting = new Mounting(nextMount, loaded, loop, requireNonNull(waits), this);
             nextMount = null;
             account(loaded.index().tree());
@@ -239,7 +245,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     private void tellGate() {
         if (gate != null && saver != null) {
-            gate.saved(saver.volume().saved());
+            gate.saved(saver.volume().confirmed());
         }
     }
 
@@ -311,6 +317,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     }
 
     private void saveForOutput(long changes) {
+        if (saver != null && changes > saver.volume().confirmed()) {
+            saver.volume().confirm(this::saved);
+        }
         if (mounting != null && saver != null) {
             awaited = Math.max(awaited, Math.min(changes, changes()));
             requireNonNull(waits).set(Delays.For.SAVE, awaited > saver.volume().saved());
@@ -334,13 +343,13 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private void saved() {
         if (saver != null && counters != null) {
             Volume volume = saver.volume();
-            counters.setSaved(volume.saved());
+            counters.setSaved(volume.confirmed());
             // Each save is a trip of its own, even if output waits for the next already.
             requireNonNull(waits).set(Delays.For.SAVE, false);
             waits.set(Delays.For.SAVE, awaited > volume.saved());
             tellGate();
             Optional.ofNullable(loaded).ifPresent(now -> account(now.index().tree()));
-            tell(new FromKeeper.Saved(handle, volume.saved(), volume.mark().sequence()));
+            tell(new FromKeeper.Saved(handle, volume.confirmed(), volume.mark().sequence()));
             if (volume.saved() >= closingAt && replacement == null) {
                 end(Cause.CLOSED, "as ordered");
             } else if (volume.saved() >= closingAt && replacement != null && !isReplacing) {

@@ -42,6 +42,8 @@ public sealed interface ToKeeper {
      * @param path an existing folder in that namespace
      * @param user who owns a new folder that the image lacks
      * @param lazy globs for files that hold no output until they are synced
+     * @param checkpoint a snapshot that has just been taken. No change after it counts as saved until a {@link Save} asks for it, and
+     *     until then the next opening returns to that snapshot.
      */
     record Mount(
             int handle,
@@ -52,8 +54,22 @@ public sealed interface ToKeeper {
             List<Folder> folders,
             Owner user,
             Quota quota,
-            List<String> lazy)
-            implements ForVolume {}
+            List<String> lazy,
+            @Nullable String checkpoint)
+            implements ForVolume {
+        public Mount(
+                int handle,
+                String namespace,
+                @Nullable String network,
+                String path,
+                Ids ids,
+                List<Folder> folders,
+                Owner user,
+                Quota quota,
+                List<String> lazy) {
+            this(handle, namespace, network, path, ids, folders, user, quota, lazy, null);
+        }
+    }
 
     /**
      * @param path as the container sees it

@@ -98,7 +98,7 @@ public final class DemoApp implements AppRun {
     }
 
     private void serve(AdmittedRequest request, AppTenure.State state) {
-        if (stopped || !(state instanceof AppTenure.State.Known(byte[] stored, var _, var _, var _))) {
+        if (stopped || !(state instanceof AppTenure.State.Known(byte[] stored, var _, var _, var _, var _))) {
             request.fail(GATEWAY_TIMEOUT, "its count could not be read");
             return;
         }

@@ -125,7 +125,12 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             return volume == null
                     ? null
                     : new VolumeMount(
-                            volume.handle(), definition.folders(), definition.volumeBytes(), definition.lazyFiles());
+                            volume.handle(),
+                            definition.folders(),
+                            definition.volumeBytes(),
+                            definition.lazyFiles(),
+                            volume.nextMount().foldersToCheck(),
+                            volume.nextMount().checkpoint());
         }
     }
 

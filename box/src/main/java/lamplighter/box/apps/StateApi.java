@@ -302,7 +302,7 @@ public final class StateApi {
 
         private void read(ChannelHandlerContext context, RunTenure grant) {
             grant.readState(read -> context.executor().execute(() -> {
-                if (read instanceof AppTenure.State.Known(byte[] state, var _, var _, var _)) {
+                if (read instanceof AppTenure.State.Known(byte[] state, var _, var _, var _, var _)) {
                     answer(context, state == null ? NOT_FOUND : OK, state == null ? NOTHING : state);
                 } else {
                     answer(context, SERVICE_UNAVAILABLE, NOTHING);

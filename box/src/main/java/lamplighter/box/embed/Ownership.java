@@ -114,7 +114,7 @@ public final class Ownership {
         giveUpAtTheEnd(read, new AppTenure.State.Unavailable());
         if (read.completeOnTimeout(new AppTenure.State.Unavailable(), LONGEST_COMMIT.toMillis(), MILLISECONDS)
                         .join()
-                instanceof AppTenure.State.Known(byte[] bytes, var _, var _, var _)) {
+                instanceof AppTenure.State.Known(byte[] bytes, var _, var _, var _, var _)) {
             return Optional.ofNullable(bytes).map(byte[]::clone);
         }
         throw new IllegalStateException("the state of " + app() + " cannot be read from the bucket");

@@ -78,7 +78,8 @@ final class MountPlace {
                     folders,
                     new Owner((int) user.uid(), (int) user.gid()),
                     Quota.of(volume.quotaBytes()),
-                    volume.lazy());
+                    volume.lazy(),
+                    volume.checkpoint());
         }
     }
 

@@ -36,8 +36,17 @@ public interface AppTenure {
                 byte @Nullable [] bytes,
                 Definition definition,
                 @Nullable Definition fallback,
-                @Nullable AppVolume volume)
+                @Nullable AppVolume volume,
+                List<Definition> served)
                 implements State {
+            public Known(
+                    byte @Nullable [] bytes,
+                    Definition definition,
+                    @Nullable Definition fallback,
+                    @Nullable AppVolume volume) {
+                this(bytes, definition, fallback, volume, new NextRun(definition, fallback).served());
+            }
+
             public Known(byte @Nullable [] bytes, Definition definition, @Nullable Definition fallback) {
                 this(bytes, definition, fallback, null);
             }
@@ -51,7 +60,7 @@ public interface AppTenure {
             }
 
             public NextRun nextRun() {
-                return new NextRun(definition, fallback);
+                return new NextRun(definition, fallback, served);
             }
         }
 

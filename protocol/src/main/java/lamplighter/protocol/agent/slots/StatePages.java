@@ -66,7 +66,8 @@ final class StatePages implements StateTree.Pages {
                         state.bytes(),
                         state.versions().next(),
                         state.versions().fallback(),
-                        state.versions().volume());
+                        state.versions().volume(),
+                        state.versions().kept());
     }
 
     PageCache cache() {
