@@ -21,7 +21,7 @@ import lamplighter.runner.tools.Tool;
  *
  * <p>Most layers mean the same above any others, and tar unpacks those. The rest leave out a folder's own entry, write through a link of a lower
  * layer, or link to a file there. umoci applies such a layer to the overlay of those below. It also gets the archives that tar
- * misreads without a complaint: those with a name that comes twice, and those that stop before their end is marked.
+ * misreads without a complaint: those with a name that comes twice, and those that stop within a block.
  *
  * @param made an empty folder, in which {@link ImageStore#LAYERS_FILES} is made
  * @param work another
@@ -84,8 +84,9 @@ record Unpacker(Tool tool, Path archive, Path made, Path work) {
               , -name '.wh.*' -fprintf /work/whiteouts '%%P\\0' , %3$s || exit
             names() { sed -E '$d; s/^block [0-9]+: //; \\,^\\.?/*$,d' /work/entries; }
             entries=$(($(names | grep -cv '/$') + $(names | grep '/$' | sort -u -S 16M -T /work | wc -l)))
-            if [ -s /work/odd ] || [ "$entries" != "$(find /layer -mindepth 1 -printf . | wc -c)" ] ||
-              ! tail -n 1 /work/entries | grep -q 'Block of NULs'; then echo %2$s; else %4$s; fi
+            whole() { tail -n 1 /work/entries | grep -q 'Block of NULs' || [ $(($(zstd -dcf </archive | wc -c) %% 512)) = 0 ]; }
+            if [ ! -s /work/odd ] && [ "$entries" = "$(find /layer -mindepth 1 -printf . | wc -c)" ] && whole
+            then %4$s; else echo %2$s; fi
             """.formatted(IMPLIED, NEEDS_OTHERS, LOWER_IDS, MEASURE);
 
     /** Older releases of umoci read no zstd. */

@@ -84,6 +84,10 @@ class UnpackingTest {
                         "a file in place of its own link",
                         true,
                         "ln -s /dev/null conf; pack .; rm conf; echo on >conf; pack ./conf"),
+                argumentSet(
+                        "no mark at its end",
+                        false,
+                        "echo 1 >a; tar -cf ../layer.tar --format=ustar .; truncate -s 1536 ../layer.tar"),
                 argumentSet("an opaque root", true, "touch .wh..wh..opq only" + ALL),
                 argumentSet(
                         "folders left out",
