@@ -529,6 +529,19 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void retire(Tenure tenure, Runnable done, Runnable calledOff) {
+        retire(tenure, done);
+        traffic.execute(() -> Optional.ofNullable(appsBySlot.get(tenure.slot()))
+                .filter(slotApps -> slotApps.tenure().equals(tenure))
+                .ifPresent(slotApps -> slotApps.callOffForALateSave(calledOff)));
+    }
+
+    @Override
+    public boolean useVolumes() {
+        return appsBySlot.values().stream().anyMatch(SlotApps::usesVolumes);
+    }
+
+    @Override
     public void kill(Tenure tenure, Runnable done) {
         host.events().slotLost();
         traffic.execute(() -> confirm(thenCut(vacate(tenure, SlotApps::kill), tenure, true), done));

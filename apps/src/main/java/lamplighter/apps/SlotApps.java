@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The apps of one tenure, and the requests that they have in flight. An app without requests goes to sleep: after the
- * idle timeout, or at once in a handover. The slot is vacated only when every app is confirmed asleep (rule 9).
+ * idle timeout, or at once in a handover. The slot is vacated only when every app is confirmed asleep (rule 9), which takes the last
+ * save of its volume. If that is late, the slot opens again for the other apps until it has landed (rule 28).
  */
 final class SlotApps {
     private static final Duration CUT_TICK = Duration.ofMillis(10);
@@ -45,12 +46,14 @@ final class SlotApps {
     /** An app serves again if its move has not followed its quiet moment by then. The mover may have died. */
     private static final Duration LULL_LASTS = Duration.ofSeconds(4);
 
+    private static final Duration LATE_SAVE_TICK = Duration.ofMillis(100);
+
     private final Tenure tenure;
     private final BoxContext box;
     private final AppTimeouts timeouts;
     private final Scheduler scheduler;
     private final Map<AppTenure, AppUsage> apps = new LinkedHashMap<>();
-    private final CompletableFuture<Void> vacated = new CompletableFuture<>();
+    private CompletableFuture<Void> vacated = new CompletableFuture<>();
 
     /** The handover's, and one for each restart or lull. */
     private final List<QuietMoment> waits = new ArrayList<>(0);
@@ -66,8 +69,18 @@ final class SlotApps {
 
     private @Nullable QuietMoment slowAppsWait;
     private Timer slowAppsTick = Timer.NONE;
+
+    /** The apps that were still stopping when a handover was called off, with what waits for each to be forgotten. They never run again. */
+    private final Map<AppTenure, List<Runnable>> late = new LinkedHashMap<>();
+
+    /** For a last save, while the slot is closed. It doubles each time, so that an app that is always slow cannot prevent the move. */
+    private Duration patience = Duration.ofSeconds(5);
+
+    private Timer lateSaveTick = Timer.NONE;
+    private boolean isAskedToLeave;
     private boolean leaving;
     private volatile int awake;
+    private volatile boolean usesVolumes;
 
     SlotApps(Tenure tenure, BoxContext box) {
         this.tenure = tenure;
@@ -83,6 +96,11 @@ final class SlotApps {
     /** Any thread may ask. */
     int appsAwake() {
         return awake;
+    }
+
+    /** Any thread may ask. */
+    boolean usesVolumes() {
+        return usesVolumes;
     }
 
     /** @param mustWait what {@link #isHeld} said of it */
@@ -211,11 +229,22 @@ final class SlotApps {
         usage.app.volume.release();
         apps.remove(app);
         stoppedFirst.remove(app);
+        List<Runnable> waiting = late.remove(app);
+        if (waiting != null) {
+            turnAwayUnseen(usage, Refusal.MOVING);
+            waiting.forEach(scheduler::execute);
+        }
+    }
+
+    private static void turnAwayUnseen(AppUsage usage, Refusal why) {
+        usage.requests.stream().filter(AppRequest::mayGoBack).toList().forEach(request -> request.turnAway(why));
     }
 
     /** @param due null unless a time of its schedule has come */
     void wake(AppTenure tenureOfApp, Want reason, @Nullable StoreTime due, int perMinute) {
-        if (!leaving && tenureOfApp.isOpen()) {
+        if (late.containsKey(tenureOfApp)) {
+            late.get(tenureOfApp).add(() -> wake(tenureOfApp, reason, due, perMinute));
+        } else if (!leaving && tenureOfApp.isOpen()) {
             App app = usageOf(tenureOfApp).app;
             app.footprint.expect(perMinute, scheduler.now());
             if (due != null) {
@@ -235,8 +264,9 @@ final class SlotApps {
     }
 
     void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
-
-        if (!leaving && app.isOpen()) {
+        if (late.containsKey(app)) {
+            late.get(app).add(() -> deploy(app, next, failure));
+        } else if (!leaving && app.isOpen()) {
             AppUsage usage = usageOf(app);
             usage.deploys.add(new Deployment(box, this, app, usage, next, failure));
             if (usage.deploys.size() == 1) {
@@ -252,7 +282,21 @@ final class SlotApps {
     /** @param unreachable whether the box is, so that nearly every request that it waited for would have lost its client */
     void awaitQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
         cancelQuiet();
+        isAskedToLeave = true;
+        onceLateAppsSleep(() -> findQuiet(urgent, unreachable, quiet));
+    }
+
+    private void onceLateAppsSleep(Runnable then) {
+        if (late.keySet().stream().anyMatch(app -> usageOf(app).app.isAwake())) {
+            slowAppsTick = scheduler.after(LATE_SAVE_TICK, () -> onceLateAppsSleep(then));
+        } else {
+            then.run();
+        }
+    }
+
+    private void findQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
         if (!urgent && apps.values().stream().anyMatch(usage -> usage.app.asksToStayAwake())) {
+            cancelQuiet();
             quiet.accept(false);
             return;
         }
@@ -363,6 +407,17 @@ final class SlotApps {
             endWait(handover);
             handover = null;
         }
+        isAskedToLeave = false;
+        forgetLateApps();
+    }
+
+    /** While the slot is still to leave they stay, or a visitor would start a run that had to stop again at once. */
+    private void forgetLateApps() {
+        if (!isAskedToLeave && !leaving) {
+            List.copyOf(late.keySet()).stream()
+                    .filter(app -> !usageOf(app).app.isAwake())
+                    .forEach(app -> forget(app, usageOf(app)));
+        }
     }
 
     void restart(AppTenure app, Runnable done) {
@@ -460,7 +515,46 @@ final class SlotApps {
         return vacated;
     }
 
+    /** After {@link #retire}, whose result never completes if the handover is called off. */
+    void callOffForALateSave(Runnable calledOff) {
+        watchLastSaves(scheduler.now(), calledOff);
+    }
+
+    private void watchLastSaves(LocalTick since, Runnable calledOff) {
+        LocalTick now = scheduler.now();
+        if (!usesVolumes && requests(_ -> true).isEmpty()) {
+            return;
+        }
+        boolean isLate = !now.isBefore(since.plus(patience))
+                && box.leaseRuns()
+                && requests(_ -> true).isEmpty()
+                && apps.values().stream().anyMatch(usage -> isHeldUpByItsVolume(usage.app));
+        if (isLate) {
+            openAgain();
+            calledOff.run();
+        } else {
+            LocalTick from = box.leaseRuns() ? since : now;
+            lateSaveTick = scheduler.after(LATE_SAVE_TICK, () -> watchLastSaves(from, calledOff));
+        }
+    }
+
+    private boolean isHeldUpByItsVolume(App app) {
+        return app.phase() instanceof Phase.Stopping stopping
+                && (app.volume.isStuck() || stopping.run().waitedForVolume().compareTo(patience) >= 0);
+    }
+
+    /** Each app is forgotten once it sleeps, so the slot begins afresh, as it would after it had been vacated. */
+    private void openAgain() {
+        leaving = false;
+        patience = patience.multipliedBy(2);
+        vacated = new CompletableFuture<>();
+        apps.keySet().forEach(app -> late.putIfAbsent(app, new ArrayList<>(0)));
+        cancelQuiet();
+        List.copyOf(waits).forEach(this::endWait);
+    }
+
     CompletableFuture<Void> kill() {
+        lateSaveTick.cancel();
         leaving = false; // Or an app whose last request ends below would be asked to stop gently.
         leave();
         // The requests first, or a reply that ends with its connection would look whole.
@@ -501,9 +595,9 @@ final class SlotApps {
     }
 
     boolean isHeld(AppRequest request) {
-        return !waits.isEmpty()
+        return (!waits.isEmpty() || !late.isEmpty())
                 && !request.tenure().isSuspended()
-                && waits.stream().anyMatch(wait -> wait.holds(request));
+                && (late.containsKey(request.tenure()) || waits.stream().anyMatch(wait -> wait.holds(request)));
     }
 
     private QuietMoment newWait(Predicate<AppRequest> concerns, boolean urgent, Duration drain) {
@@ -588,10 +682,12 @@ final class SlotApps {
     private void review() {
         awake = (int)
                 apps.values().stream().filter(usage -> usage.app.isAwake()).count();
+        usesVolumes = apps.values().stream().anyMatch(usage -> usage.app.isAwake() && usage.app.volume.isLoaded());
         apps.values().forEach(usage -> box.noteStopTimeout(stopTimeoutOf(usage.app)));
         if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
             List.copyOf(apps.values()).forEach(usage -> usage.app.volume.release());
             vacated.complete(null);
         }
+        forgetLateApps();
     }
 }

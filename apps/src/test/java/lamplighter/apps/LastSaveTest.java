@@ -1,21 +1,84 @@
 package lamplighter.apps;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.apps.AppRun.Exit;
 import lamplighter.apps.TestBox.TestApp;
+import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.JobResult;
 import org.junit.jupiter.api.Test;
 
 /** A living box gives up no write (rule 28). */
 class LastSaveTest {
+    private static final String SERVED = "200 from version 1";
+
     private final TestBox box = new TestBox();
     private final TestKeeper keeper = box.keepVolumes();
     private final TestApp shop = withVolume("shop");
+
+    @Test
+    void aHandoverIsCalledOffAndTheOtherAppsServeUntilTheLastSaveHasLanded() {
+        TestApp other = box.app("other");
+        other.definition = definition(1);
+        wake(other);
+        wake(shop);
+        TestKeeper.Kept files = cannotSave();
+        CompletableFuture<String> first = retire();
+        box.pass(15);
+        assertThat(first).isCompletedWithValue("called off");
+
+        var quiet = new CompletableFuture<Boolean>();
+        box.apps.awaitQuiet(box, true, quiet::complete);
+        box.pass(100);
+        wake(other);
+        assertThat(other.answers).containsExactly(SERVED, SERVED);
+        assertThat(quiet).isNotDone();
+        assertThat(box.troubles()).singleElement().asString().contains("its volume has not been saved");
+
+        keeper.isAway = false;
+        wake(shop);
+        assertThat(quiet).isCompletedWithValue(true);
+        assertThat(box.awake()).containsExactly("other");
+        CompletableFuture<String> second = retire();
+        box.pass(1);
+        assertThat(second).isCompletedWithValue("vacated");
+        assertThat(files.saved()).isOne();
+        assertThat(keeper.stillOpen()).isZero();
+    }
+
+    @Test
+    void anAppWhoseMoveIsOffForGoodServesAndIsDeployedOnceItIsSaved() {
+        wake(shop);
+        cannotSave();
+        var _ = retire();
+        box.pass(15);
+        var failure = new CompletableFuture<Optional<DeployFailure>>();
+        box.apps.deploy(shop, definition(2, "volume", "/data"), failure::complete);
+        box.pass(1);
+
+        keeper.isAway = false;
+        box.pass(2);
+        wake(shop);
+
+        assertThat(failure).isCompletedWithValue(Optional.empty());
+        assertThat(shop.answers).endsWith("200 from version 2");
+    }
+
+    @Test
+    void aSlowStopThatIsTheAppsOwnCallsNothingOff() {
+        shop.stopTime = ofSeconds(30);
+        wake(shop);
+        CompletableFuture<String> outcome = retire();
+        box.pass(31);
+
+        assertThat(outcome).isCompletedWithValue("vacated");
+    }
 
     @Test
     void anAppLeavesForAnotherSlotOnlyOnceItIsSaved() {
@@ -69,6 +132,16 @@ class LastSaveTest {
         box.pass(15);
 
         assertThat(box.troubles()).singleElement().asString().contains("its volume has not been saved");
+    }
+
+    private CompletableFuture<String> retire() {
+        var outcome = new CompletableFuture<String>();
+        box.open = false;
+        box.apps.retire(box, () -> outcome.complete("vacated"), () -> {
+            box.open = true;
+            outcome.complete("called off");
+        });
+        return outcome;
     }
 
     private TestKeeper.Kept cannotSave() {

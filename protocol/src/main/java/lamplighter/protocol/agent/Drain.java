@@ -18,7 +18,7 @@ import lamplighter.protocol.warden.placement.ShutdownQueue;
 
 /** Empties an incarnation whose agent was asked to stop: it waits for its turn, and then hands every slot over. */
 final class Drain {
-    /** It waits this long for the roster to name other heirs, and as long for a lapse to end. */
+    /** It waits this long for the roster to name other heirs, and as long for a lapse to end, unless a volume would lose by that. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
 
     /** It waits this long for its turn, and its agent allows for that. */
@@ -46,7 +46,8 @@ final class Drain {
     }
 
     void proceed() {
-        if (incarnation.hasLapsedFor(LONGEST_WAIT)) {
+        Holdings holdings = incarnation.holdings();
+        if (incarnation.hasLapsedFor(LONGEST_WAIT) && (holdings == null || !holdings.useVolumes())) {
             over.accept("it was asked to stop while the bucket was away");
         } else if (mayEmpty() && empty()) {
             over.accept(Departure.SHUT_DOWN);

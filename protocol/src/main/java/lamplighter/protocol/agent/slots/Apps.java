@@ -228,6 +228,19 @@ public interface Apps {
     /** Lets admitted requests finish and stops the tenure's apps, which may still commit. Done once confirmed. */
     void retire(Tenure tenure, Runnable done);
 
+    /**
+     * The same, unless an app's last save is slow to land (rule 28). Then {@code calledOff} is run in place of {@code done}, and the tenure
+     * is to open again. That app goes on stopping, and {@link #awaitQuiet} waits for it.
+     */
+    default void retire(Tenure tenure, Runnable done, Runnable calledOff) {
+        retire(tenure, done);
+    }
+
+    /** Whether a run has a volume, or has yet to see its last save land. */
+    default boolean useVolumes() {
+        return false;
+    }
+
     /** Kills the tenure's apps without thawing them. Done once confirmed. It may overtake {@link #retire}. */
     void kill(Tenure tenure, Runnable done);
 

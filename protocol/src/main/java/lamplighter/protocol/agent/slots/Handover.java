@@ -261,6 +261,15 @@ final class Handover {
         });
     }
 
+    /** The slot had closed, and opens again. Its next quiet moment comes only once the save has landed. */
+    void awaitsASave() {
+        context.report(
+                Event.HANDOVER_PUT_OFF,
+                "serving slot %d until the last save of a volume in it has landed".formatted(holding.slot()));
+        pagesChecked = null;
+        cancelWait();
+    }
+
     private void awaitQuiet(Reason reason) {
         awaited = reason;
         backedOut = false;

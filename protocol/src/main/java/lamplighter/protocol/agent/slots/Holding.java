@@ -496,18 +496,28 @@ public final class Holding implements Tenure {
         handover.leaveQueue();
         hurryIfAwaited();
         ownership.admissionChanged(this);
-        ownership
-                .apps()
-                .retire(
-                        this,
-                        () -> context.scheduler().execute(() -> {
-                            if (phase == Phase.RETIRING) {
-                                phase = Phase.STOPPED;
-                                stoppedAt = context.now();
-                                handover.backOutIfStalled(() -> phase == Phase.STOPPED, this::reopen);
-                                proceed();
-                            }
-                        }));
+        Runnable stopped = whileRetiring(() -> {
+            phase = Phase.STOPPED;
+            stoppedAt = context.now();
+            handover.backOutIfStalled(() -> phase == Phase.STOPPED, this::reopen);
+            proceed();
+        });
+        if (givenUp) {
+            ownership.apps().retire(this, stopped);
+        } else {
+            ownership.apps().retire(this, stopped, whileRetiring(() -> {
+                handover.awaitsASave();
+                reopen();
+            }));
+        }
+    }
+
+    private Runnable whileRetiring(Runnable step) {
+        return () -> context.scheduler().execute(() -> {
+            if (phase == Phase.RETIRING) {
+                step.run();
+            }
+        });
     }
 
     /** No release has been sent, so no heir can have claimed. The apps wake again as they do after sleeping. */

@@ -205,6 +205,11 @@ public final class Holdings {
         return held.isEmpty() && claims.isEmpty() && !reads.hasFoundRollback();
     }
 
+    /** As {@link Apps#useVolumes}. */
+    public boolean useVolumes() {
+        return apps.useVolumes();
+    }
+
     /** Whether nothing is being claimed here, and the rest of the fleet is about done too. */
     public boolean isSettled() {
         return !isClaiming() && budget.fleetNeeds().compareTo(Duration.ofSeconds(1)) <= 0;
