@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import lamplighter.operator.FormatCheck;
+import lamplighter.operator.FreshTags;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
@@ -32,6 +33,7 @@ import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.SavedState;
@@ -66,6 +68,12 @@ public final class AppRestore {
             List<String> hostnames,
             List<String> skipped,
             @Nullable String undo) {}
+
+    /** Begins a restore's entry in the app's log. */
+    private static final String REQUEST = "restore-";
+
+    /** How often it uploads, if imports keep overtaking it. */
+    private static final int MOST_UPLOADS = 3;
 
     private final BackupReader backup;
     private final AppRow saved;
@@ -134,6 +142,14 @@ public final class AppRestore {
                                         .thenCompose(_ -> addHostnames(session, changes, row.ref())))));
     }
 
+    /** Whether a restore has stopped the app between the two. */
+    static boolean cameBetween(Versions earlier, Versions later) {
+        return (earlier.mayRun() && later.status() == Versions.Status.AWAITED)
+                || later.log().stream()
+                        .anyMatch(end -> end.request().startsWith(REQUEST)
+                                && !earlier.log().contains(end));
+    }
+
     /** A copy of another fleet's app would have its id and its secrets, and run beside it. That this cluster knows the id proves nothing, since an import gives ids. */
     private CompletableFuture<?> check(Session session, boolean sourceIsGone) {
         return session.roster().thenAccept(roster -> {
@@ -160,27 +176,48 @@ public final class AppRestore {
                 .thenCompose(found -> found.row().defined()
                         ? completedFuture(true)
                         : changes.registryOf(ref.name()).markDefined(ref, null))
-                .thenCompose(_ -> stageVolume(app))
-                .thenCompose(staged -> stop(app)
-                        .thenCompose(_ -> staged.isEmpty()
-                                ? Futures.done()
-                                : staged.get().finish().thenAccept(id -> undo = id.orElse(null))))
+                .thenCompose(_ -> stopAndReplaceVolume(app, MOST_UPLOADS))
                 .thenCompose(_ -> ClassMove.steer(
                         context, changes, ref, state.versions().current().constraint()))
                 .thenCompose(_ -> giveState(app, ref))
                 .thenCompose(_ -> changes.registryOf(ref.name()).markRestored(ref));
     }
 
+    /** An import or a snapshot's restore voids an upload that is under way. By then the app is stopped, so this does not give up at once. */
+    private CompletableFuture<Void> stopAndReplaceVolume(AppAtHand app, int uploadsLeft) {
+        return stageVolume(app)
+                .thenCompose(staged -> stop(app)
+                        .thenCompose(_ -> staged.isEmpty()
+                                ? Futures.done()
+                                : staged.get()
+                                        .finish()
+                                        .thenAccept(id -> undo = id.orElse(null))
+                                        .exceptionallyCompose(failure -> {
+                                            if (!OperatorException.is(OperatorException.Kind.CONFLICT, failure)) {
+                                                return CompletableFuture.failedFuture(failure);
+                                            } else if (uploadsLeft > 1) {
+                                                return stopAndReplaceVolume(app, uploadsLeft - 1);
+                                            }
+                                            throw OperatorException.conflict(
+                                                    "the app stays stopped until this is repeated: "
+                                                            + Futures.cause(failure)
+                                                                    .getMessage());
+                                        })));
+    }
+
     /** An app whose record of its volume was lost gets that volume back first, so that the snapshot keeps what it holds. */
     private CompletableFuture<Optional<Replacing>> stageVolume(AppAtHand app) {
         Optional<VolumeCopy> copy = backup.volume(saved.id());
+        // An app that had folders, and had yet to run, had no files.
+        Optional<VolumeCopy> wanted = copy.or(() -> Optional.of(backup.emptyVolume(saved.id()))
+                .filter(_ -> !state.versions().current().folders().isEmpty()));
         Context context = app.session().context();
         return app.read()
                 .thenCompose(found -> (found.volume() != null
                                 ? completedFuture(Optional.<AppVolume>empty())
                                 : StoredVolumes.takeBackLatest(context, found.roster(), saved.id()))
                         .thenCompose(stored -> {
-                            if (copy.isEmpty() && stored.isEmpty()) {
+                            if (copy.isEmpty() && stored.isEmpty() && (wanted.isEmpty() || found.volume() == null)) {
                                 return completedFuture(Optional.empty());
                             }
                             return (found.state().versions().mayRun()
@@ -188,13 +225,13 @@ public final class AppRestore {
                                             ? Futures.done()
                                             : stop(app))
                                     .thenCompose(_ -> app.volumeOr(found, stored.orElseGet(() -> app.newVolume(found))))
-                                    .thenCompose(volume -> copy.isEmpty()
+                                    .thenCompose(volume -> wanted.isEmpty()
                                             ? completedFuture(Optional.empty())
                                             : Replacing.stage(
                                                             app,
                                                             found,
                                                             volume,
-                                                            copy.get()
+                                                            wanted.get()
                                                                     .upload(Download.Meter.showing(
                                                                             "Restoring its volume", progress)),
                                                             Retention.UNDO.id(context.uniqueId()
@@ -211,7 +248,7 @@ public final class AppRestore {
     /** The last run's commit may land after the adoption, so the definition is written only beside the very state that was given. */
     private CompletableFuture<Void> giveState(AppAtHand app, AppRef ref) {
         boolean[] isWhole = {false};
-        String request = app.session().context().uniqueId();
+        String request = REQUEST + app.session().context().uniqueId();
         return Futures.until(
                 app.session().context(),
                 Session.POLL,
@@ -228,7 +265,11 @@ public final class AppRestore {
                             requireStopped(now, ref);
                             isWhole[0] = !now.lost() && Arrays.equals(now.bytes(), state.bytes());
                             return Optional.<DefinitionEdit>of(new DefinitionEdit.Replace(
-                                            ref, now.versions().restoredTo(state.versions(), request)))
+                                            ref,
+                                            FreshTags.give(
+                                                    now.versions().restoredTo(state.versions(), request),
+                                                    Format.V4,
+                                                    app.session())))
                                     .filter(_ -> isWhole[0]);
                         }))
                         .thenApply(_ -> isWhole[0]));

@@ -110,6 +110,7 @@ public final class Backup {
                 .thenCompose(last -> session.catalogs().pages(last, List.of(Range.SLOTS), first))
                 .thenCompose(last -> copyNewcomers(first, last)
                         .thenCompose(_ -> volumes.copy())
+                        .thenCompose(_ -> checkNoneRestored(last))
                         .thenCompose(_ -> session.roster())
                         .thenApply(roster -> {
                             CatalogHead head = last.head();
@@ -143,6 +144,34 @@ public final class Backup {
                                     requireNonNull(session.rosters().head()).cluster(),
                                     roster.format()));
                         }));
+    }
+
+    /** A volume is copied after its app's state. If {@code restore --app} came between, they are of two times that the app never had together. */
+    private CompletableFuture<Void> checkNoneRestored(Catalog last) {
+        return Fanout.each(SlotApps.of(last, _ -> true), SlotContents.SLOTS_AT_ONCE, slot -> {
+            List<AppRow> apps = slot.apps().stream()
+                    .filter(app -> volumes.noted(app.id()) != null)
+                    .toList();
+            return apps.isEmpty()
+                    ? Futures.done()
+                    : repaired.read(slot.slot())
+                            .thenCompose(contents -> Fanout.each(
+                                    apps,
+                                    1,
+                                    app -> follow(
+                                                    app,
+                                                    last.head().version(),
+                                                    contents.binding(),
+                                                    contents.stateOf(app.id()))
+                                            .thenAccept(now -> {
+                                                if (AppRestore.cameBetween(
+                                                        requireNonNull(volumes.noted(app.id())), now.versions())) {
+                                                    throw OperatorException.unavailable(
+                                                            "app %s was restored meanwhile; make a new backup"
+                                                                    .formatted(app.name()));
+                                                }
+                                            })));
+        });
     }
 
     /** The roster is read after the beats, so it speaks for a member whose beat has gone meanwhile. */

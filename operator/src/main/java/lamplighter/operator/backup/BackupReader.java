@@ -66,6 +66,10 @@ final class BackupReader {
                         new VolumeCopy(verified(Manifest.rootFile(app), digest), new ArchivedObjects(archive, app)));
     }
 
+    VolumeCopy emptyVolume(AppId app) {
+        return new VolumeCopy(new byte[0], new ArchivedObjects(archive, app));
+    }
+
     void verifyVolumes(Collection<AppId> apps, Progress progress) {
         var meter = Download.Meter.showing("Checking volumes", progress);
         for (AppId app : apps) {

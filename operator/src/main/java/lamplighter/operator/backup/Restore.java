@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.FreshTags;
 import lamplighter.operator.Progress;
 import lamplighter.operator.recovery.Rebuild;
 import lamplighter.operator.recovery.Recovery;
@@ -171,7 +172,14 @@ public final class Restore implements Replacement {
             AppRow app = rows.app(id);
             if (app != null) { // Otherwise it was deleted while the backup was made.
                 rows.place(app, slot, state.isDefined(), state.versions().status() == Versions.Status.AWAITED);
-                kept.put(id, state.isDefined() ? state.with(state.versions().withVolume(records.get(id))) : state);
+                kept.put(
+                        id,
+                        state.isDefined()
+                                ? state.with(FreshTags.give(
+                                        state.versions().withVolume(records.get(id)),
+                                        rebuild.session().rosters().roster().format(),
+                                        rebuild.session()))
+                                : state);
                 if (state.isDefined() && records.containsKey(id)) {
                     recorded.add(records.get(id).id());
                 }

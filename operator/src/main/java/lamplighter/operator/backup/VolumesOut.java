@@ -1,5 +1,6 @@
 package lamplighter.operator.backup;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,8 +16,10 @@ import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
 
 /** Copies volumes into a backup, each after its app's state was read. No commit overtakes a write, so no state is ahead of its volume. */
 final class VolumesOut {
@@ -27,6 +30,7 @@ final class VolumesOut {
     private final BackupWriter writer;
     private final Download.Meter meter;
     private final Map<AppRef, AppVolume> waiting = new LinkedHashMap<>();
+    private final Map<AppId, Versions> noted = new HashMap<>();
     private final Set<AppRef> lost = new HashSet<>();
 
     /** @param writing outside the session, which a refused write must not end */
@@ -41,6 +45,7 @@ final class VolumesOut {
         states.forEach((id, state) -> {
             AppVolume volume = state.versions().volume();
             if (volume != null) {
+                noted.put(id, state.versions());
                 waiting.put(new AppRef(id, state.app()), volume);
             }
         });
@@ -51,6 +56,12 @@ final class VolumesOut {
         var these = new LinkedHashMap<>(waiting);
         waiting.clear();
         return Fanout.each(these.entrySet(), AT_ONCE, one -> copy(one.getKey(), one.getValue()));
+    }
+
+    /** The versions that were copied with the app's state, if it has a volume. */
+    @Nullable
+    Versions noted(AppId app) {
+        return noted.get(app);
     }
 
     /** The volume of an app that was deleted meanwhile is no loss. */

@@ -63,7 +63,7 @@ public final class ClusterSettings {
 
     /**
      * A mover stores its proposal, names it in the roster, and then judges that roster's volume buckets. So a new one is written only over a
-     * roster whose last proposal was found to be void. Completes with that proposal.
+     * roster whose last proposal is void. Completes with that proposal.
      */
     private static CompletableFuture<Optional<String>> refuseVolumeBucketInAMove(
             Session session, Roster roster, UnaryOperator<Settings> change) {

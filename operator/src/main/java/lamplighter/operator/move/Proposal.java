@@ -322,6 +322,6 @@ final class Proposal {
 
     private static OperatorException superseded() {
         return OperatorException.conflict(
-                "another 'lamplighter cluster move' has taken over, or this one was held up for too long");
+                "another 'lamplighter cluster move' has taken over, or a volume or a volume-bucket was made meanwhile, or this one was held up for too long");
     }
 }

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.operator.ConditionCheck;
+import lamplighter.operator.FreshTags;
 import lamplighter.operator.LostSlots;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
@@ -182,7 +183,8 @@ public final class LostApps {
         }
         // The record of its volume was lost with them, but the volume was not.
         Roster roster = session.rosters().roster();
-        Versions versions = given.isDefined() ? given.versions() : Versions.AWAITED;
+        Versions versions =
+                FreshTags.give(given.isDefined() ? given.versions() : Versions.AWAITED, roster.format(), session);
         AppVolume recorded = versions.volume();
         // A volume in a bucket that is not this cluster's is another fleet's.
         AppVolume usable = recorded != null

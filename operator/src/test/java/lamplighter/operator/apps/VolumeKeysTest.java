@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.operator.Session;
 import lamplighter.operator.fleet.FormatRaise;
+import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Json;
@@ -21,6 +22,7 @@ import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.MoveInSight;
 import lamplighter.protocol.state.roster.Change;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -207,30 +209,50 @@ class VolumeKeysTest extends DefinedFleet {
     }
 
     @Test
-    void noVolumeBeginsInABucketThatTheClusterMayLeave() {
+    void aVolumeBeginsOnlyOnceAProposedMoveIsCalledOff() {
         deploy("volume=/data");
         var made = new CompletableFuture<AppVolume>();
         cluster.serving(SHOP).makeVolume(made::complete);
         AppVolume opened = world.await(made).savedUpTo(1);
         propose(BucketMove.Stage.PROPOSED);
 
-        assertThat(begin(opened)).isNull();
-        assertThat(stored().volume().mark()).isZero();
-
-        propose(BucketMove.Stage.WITHDRAWN);
         assertThat(begin(opened)).isEqualTo(opened);
+        assertThat(stage()).isEqualTo(BucketMove.Stage.WITHDRAWN);
     }
 
     /** A mover goes on without the answer of a silent box. */
     @Test
-    void norOnABoxThatHasNotHeardOfTheProposal() {
+    void alsoOnABoxThatHasNotHeardOfTheProposal() {
         deploy("volume=/data");
         var made = new CompletableFuture<AppVolume>();
         cluster.serving(SHOP).makeVolume(made::complete);
         AppVolume opened = world.await(made).savedUpTo(1);
         store(BucketMove.Stage.PROPOSED);
 
-        assertThat(begin(opened)).isNull();
+        assertThat(begin(opened)).isEqualTo(opened);
+        assertThat(stage()).isEqualTo(BucketMove.Stage.WITHDRAWN);
+    }
+
+    @Test
+    void noVolumeBeginsIfTheMoverDecidesFirst() {
+        store(BucketMove.Stage.PROPOSED);
+        var slow = new HeldCalls(world.context("slow"));
+        slow.hold("put " + BucketMove.KEY);
+        var isInSight = new CompletableFuture<Boolean>();
+        MoveInSight.since(slow.context(), cluster.context.now(), isInSight::complete);
+        world.runUntil(slow::holdsAny);
+
+        store(BucketMove.Stage.BEGUN);
+        slow.release();
+
+        assertThat(world.await(isInSight)).isTrue();
+        assertThat(stage()).isEqualTo(BucketMove.Stage.BEGUN);
+    }
+
+    private BucketMove.Stage stage() {
+        return Json.decode(world.body(BucketMove.KEY), BucketMove.class)
+                .orElseThrow()
+                .stage();
     }
 
     private BucketMove store(BucketMove.Stage stage) {

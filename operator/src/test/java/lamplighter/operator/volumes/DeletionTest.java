@@ -206,16 +206,30 @@ class DeletionTest extends WithVolumes {
     }
 
     @Test
-    void noImportIsConfirmedOnceAMoverHasLookedForVolumes() {
+    void anImportIsConfirmedOnlyOnceAMoverThatHasLookedForVolumesCannotBegin() {
         cluster.add("c.example", null);
         define("c.example");
         deleteAllAndStop();
-        var proposal = new BucketMove(
-                "m", new BucketAddress("s3://new", null), BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0, List.of());
-        world.store(BucketMove.KEY, Json.encode(proposal));
-
+        storeMove(BucketMove.Stage.BEGUN);
         assertThatThrownBy(() -> replace("c.example", "stranded")).hasMessageContaining("cluster move");
         assertThatThrownBy(() -> replace("c.example", "repeated")).hasMessageContaining("cluster move");
+
+        storeMove(BucketMove.Stage.PROPOSED);
+        replace("c.example", "safe");
+        assertCalledOff();
+    }
+
+    private void storeMove(BucketMove.Stage stage) {
+        world.store(
+                BucketMove.KEY,
+                Json.encode(new BucketMove(
+                        "m", new BucketAddress("s3://new", null), stage, new StoreTime(0), 0, 0, List.of())));
+    }
+
+    private void assertCalledOff() {
+        assertThat(Json.decode(world.body(BucketMove.KEY), BucketMove.class))
+                .map(BucketMove::stage)
+                .contains(BucketMove.Stage.WITHDRAWN);
     }
 
     @Test
@@ -232,14 +246,16 @@ class DeletionTest extends WithVolumes {
     }
 
     @Test
-    void noVolumeBucketIsSetOnceAMoverHasLookedForThem() {
-        var proposal = new BucketMove(
-                "m", new BucketAddress("s3://new", null), BucketMove.Stage.PROPOSED, new StoreTime(0), 0, 0, List.of());
-        world.store(BucketMove.KEY, Json.encode(proposal));
+    void aVolumeBucketIsSetOnlyOnceAMoverThatHasLookedForThemCannotBegin() {
+        Runnable set = () ->
+                world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        deleteAllAndStop();
+        storeMove(BucketMove.Stage.BEGUN);
+        assertThatThrownBy(set::run).hasMessageContaining("cluster move");
 
-        assertThatThrownBy(() -> world.await(
-                        ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data"))))
-                .hasMessageContaining("cluster move");
+        storeMove(BucketMove.Stage.PROPOSED);
+        set.run();
+        assertCalledOff();
     }
 
     private void deleteAllAndStop() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -358,5 +359,77 @@ class VolumeBackupTest extends WithVolumes {
                 .checkingKeys(false)
                 .run(other.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE));
         assertThat(text(other, SHOP)).isEqualTo("first of " + SHOP);
+    }
+
+    @Test
+    void aBackupNeverHasOneTimesStateWithTheFilesOfARestore() {
+        backUp();
+        replace(SHOP, "second");
+        cluster.commit(SHOP, "second");
+        var slow = new HeldCalls(world.context("slow"));
+        slow.hold("get " + new VolumeId(volumeOf(SHOP).id()).headKey());
+        var backup = Backup.run(slow.context(), new ArchiveInMemory(new TreeMap<>()), Progress.NONE);
+        world.runUntil(slow::holdsAny);
+
+        restoreApp(SHOP);
+        slow.release();
+
+        assertThatThrownBy(() -> world.await(backup)).hasMessageContaining("was restored meanwhile");
+    }
+
+    @Test
+    void aRestoreThatAnImportOvertakesUploadsAgain() {
+        backUp();
+        var slow = new HeldCalls(world.context("slow"));
+        slow.hold("put " + Binding.key(cluster.routed(SHOP).app().slot()));
+        var restore = restoringApp(slow.context(), SHOP, SHOP);
+        world.runUntil(slow::holdsAny);
+
+        replace(SHOP, "imported");
+        slow.release();
+
+        String undo = world.await(restore).undo();
+        assertThat(text(SHOP)).isEqualTo("first of " + SHOP);
+        world.await(commands(SHOP).restore(undo));
+        assertThat(text(SHOP)).isEqualTo("imported");
+    }
+
+    @Test
+    void anAppThatHadYetToRunGoesBackToNoFiles() {
+        cluster.add("new.example", null);
+        define("new.example");
+        backUp();
+        replace("new.example", "later");
+
+        String undo = restoreApp("new.example").undo();
+
+        assertThat(copyOf(cluster, "new.example").soundIndex().tree().root().child("file"))
+                .isNull();
+        world.await(commands("new.example").restore(undo));
+        assertThat(text("new.example")).isEqualTo("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noTagFromBeforeARestoreMatchesAgain(boolean isWhole) {
+        var definitions = new AppDefinitions(cluster.context, cluster.changes, Sealer.NONE);
+        var tags = new ArrayList<String>();
+        Runnable change = () -> List.of("a", "b").forEach(value -> {
+            AppDefinitions.Defined now = world.await(definitions.set(SHOP, Map.of("env.A", value)));
+            tags.add(AppDefinitions.tagOf(now.app(), now.versions()));
+        });
+        backUp();
+        change.run();
+
+        if (isWhole) {
+            restore(cluster);
+            cluster.settle();
+        } else {
+            world.await(cluster.changes.deleteApp(SHOP));
+            restoreApp(SHOP);
+        }
+        change.run();
+
+        assertThat(tags).doesNotHaveDuplicates();
     }
 }

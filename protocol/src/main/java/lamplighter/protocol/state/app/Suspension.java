@@ -3,13 +3,14 @@ package lamplighter.protocol.state.app;
 import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's last word on whether an app may run. It is no part of any version, so no deploy or rollback changes it.
  *
  * @param isOn false once the app has been resumed
- * @param changes how often it has been written, which goes into the app's tag
+ * @param changes goes into the app's tag. Each write raises it, and it jumps when a backup brings back old version numbers.
  * @param requests the last few that wrote it, oldest first
  */
 public record Suspension(boolean isOn, long changes, List<RequestId> requests) {
@@ -17,6 +18,13 @@ public record Suspension(boolean isOn, long changes, List<RequestId> requests) {
 
     public Suspension {
         requests = List.copyOf(requests);
+    }
+
+    /** The same word, for versions from a backup. No tag that was read before the restore matches them, or any change of them. */
+    public static Suspension restoredAt(@Nullable Suspension last, StoreTime now) {
+        return last == null
+                ? new Suspension(false, now.epochMillis(), List.of())
+                : new Suspension(last.isOn, Math.max(last.changes + 1, now.epochMillis()), last.requests);
     }
 
     /** @param last null for an app that has never been suspended or resumed */
