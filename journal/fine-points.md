@@ -311,11 +311,6 @@ These are the ones to watch first, and [`alerts.yml`](../deploy/prometheus/alert
 
 ### Replies
 
-- An app may answer an upload without reading it, and the client gets that answer. After a 2xx it still gets the rest of the body, through an outage too. The reply's end waits meanwhile, until the app closes or has run for 10 s without reading.
-- **If the client leaves once it has sent the body, the box stands in for it.** The connection stays open until the app ends its reply, and counts as an open request for a restart, a deploy, a move and sleep. So end the reply after storing the body. It stops counting once the app has read nothing for six times `--drain-timeout`.
-- An app that has emptied its socket and goes on writing is hung up on after one `--drain-timeout`, or at once after a body of up to 32 KiB. That is how a stream learns that its visitor has gone. One that read slowly first gets as long again as its last 128 KiB took, [for its own buffers](../docs/limits.md#a-slow-app-can-lose-an-upload-that-it-has-buffered).
-- A WebSocket likewise stays open for an app that has yet to read its client's last messages. If there are too many, the app with the most loses its oldest.
-- A node that has no memory left for such bodies holds the 2xx back until it has.
 - Whatever an app sends beyond the end of its reply is dropped, as is a body after `HEAD`, 204, 205 or 304.
 - Behind a proxy that does not send `X-Forwarded-Full-Duplex: on`, such as nginx, a 2xx reply that begins during an upload waits until the upload ends, or 256 KiB of it have gathered. For any other client only the reply's body waits, and only while that client keeps sending. One that has closed would answer it with a reset, and drop what it had yet to send.
 

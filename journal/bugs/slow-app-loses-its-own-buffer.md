@@ -8,6 +8,23 @@
 
 **Fix.** That time begins once the app could have stored 128 KiB, at the pace at which it emptied its socket. An app that reads at once gets no more than before, so a stream learns as soon that its visitor has gone.
 
+## The second fix: the safe side of the guess
+
+A review showed that the proof below forces some bound, but not the ones that we had: none at all after a small body, and one drain timeout after a larger. Those were chosen for the stream, whose loss is some wasted work, against the upload, whose loss is data.
+
+Now the box stands in until the reply ends, for as long as a client that had stayed would wait, which is an hour. The request counts all that time, so the app does not fall asleep, and a stop hangs up on it properly.
+Only two facts end it sooner. One is an event stream in answer to a small body, which is how token streams and subscriptions are served. The other is over 1 MiB of reply since the body was read, which is a download and no report of progress.
+
+| option | why not |
+|---|---|
+| A key that marks an app's streams | This release adds no keys, and a default must be safe. |
+| No exception for event streams | A model's answer would be computed to its end for every visitor who left. |
+| No bound on bytes | An endless download would burn a core for an hour, on any visitor's say. |
+
+**Cost.** A slow stream that answers a POST with another type, such as `application/x-ndjson`, now learns that its visitor has gone after 1 MiB or an hour, and not at once. Its app stays awake meanwhile, and a drain waits its timeout for it.
+
+Two tests stated the old guess, and were changed with it. `UploadTest`'s stream now says that it is an event stream, and `DeliveryTest`'s reader ends its reply.
+
 ## What has no fix
 
 A body that fits in the app's buffers shows no pace. Take two apps that read it at once, answer 200, and write a dot each second. Their sender leaves.
@@ -22,4 +39,5 @@ To withhold the 200 until the reply ends would make the loss unconfirmed, but th
 
 **Detection.** The box cannot tell which it had, so `apps show` names every version that it hung up on before the reply's end.
 
-**Tests.** In `DeliveryTest`, `anAppThatWasSlowToReadHasAsLongAgainForItsOwnBuffer` and `itsOwnerIsToldOfTheHangUp`. `soHasOneWhoseBufferTookAllAtOnce` is expected to fail.
+**Tests.** In `DeliveryTest`, `oneWhoseBufferTookAllAtOnceIsKeptAwakeAndConnected`, `anAppThatWasSlowToReadHasAsLongAgainForItsOwnBuffer` and `aDownloadLearnsThatItsVisitorHasGoneAndItsOwnerIsTold`.
+`evenIfItAnswersASmallBodyWithAnEventStream` is expected to fail.

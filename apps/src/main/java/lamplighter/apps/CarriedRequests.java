@@ -41,7 +41,13 @@ public final class CarriedRequests {
         AppRequest request = requests.get(order.number());
         if (!request.hasEnded()) {
             switch (order.what()) {
-                case FAIL -> request.fail(order.why());
+                case FAIL -> {
+                    if (order.why().equals(RequestNote.LAPSED)) {
+                        request.failForLapse();
+                    } else {
+                        request.fail(order.why());
+                    }
+                }
                 case CUT_OFF -> request.cutOff();
                 case GO_AWAY -> request.goAway();
                 case REPLIED, ENDED -> {}

@@ -63,6 +63,7 @@ public final class Carrier {
     /** One of its requests. */
     final class StandIn extends AppRequest {
         private final SavedApp.Request saved;
+        private boolean isToldOfLapse;
 
         private StandIn(Gate gate, AppTenure tenure, SavedApp.Request saved) {
             super(gate, tenure, saved.route());
@@ -120,7 +121,21 @@ public final class Carrier {
 
         /** Its carrier checks the lease for itself. */
         @Override
-        protected void resumeReply() {}
+        protected void resumeReply() {
+            isToldOfLapse = false;
+        }
+
+        /** Only its carrier knows whether it has an acknowledged upload, which goes on. So it ends here only once the carrier says so. */
+        @Override
+        protected void failForLapse() {
+            if (isReopenedByClient()) {
+                super.failForLapse();
+            } else if (!isToldOfLapse) {
+                isToldOfLapse = true;
+                orders.accept(
+                        new RequestNote(saved.number(), RequestNote.What.FAIL, ReplyKind.NONE, RequestNote.LAPSED));
+            }
+        }
 
         @Override
         protected String kind() {

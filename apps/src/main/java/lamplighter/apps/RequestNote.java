@@ -5,6 +5,9 @@ public record RequestNote(int number, What what, AppRequest.ReplyKind reply, Str
     /** The {@code why} of an end that came with the end of the app's reply. */
     static final String FINISHED = "finished";
 
+    /** The {@code why} of an order to fail that spares an acknowledged upload. A carrier of 0.7.0 spares none. */
+    static final String LAPSED = "the box's lease lapsed";
+
     /** The first three are orders to the carrier, and the others its news. */
     public enum What {
         FAIL,

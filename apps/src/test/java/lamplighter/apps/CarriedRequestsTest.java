@@ -128,6 +128,29 @@ class CarriedRequestsTest {
     }
 
     @Test
+    void aLongLapseLeavesItToTheLastAgentWhetherARequestEnds() {
+        shop.download = Duration.ofHours(1);
+        shop.visit();
+        box.pass(1);
+        var next = new TestBox();
+        var orders = new ArrayList<RequestNote>();
+        var carrier = new Carrier(1, orders::add);
+        box.apps.save(carried).forEach(saved -> next.apps.restore(next, next.app("shop"), saved, _ -> carrier));
+        carried.reportTo(carrier::heard);
+
+        next.mayReply = false;
+        next.apps.freeze();
+        next.pass(30);
+
+        assertThat(orders).extracting(RequestNote::why).containsExactly(RequestNote.LAPSED);
+        assertThat(next.apps.load()).anyMatch(load -> load.open() == 1);
+
+        orders.forEach(carried::obey);
+        next.pass(2);
+        assertThat(next.apps.load()).allMatch(load -> load.open() == 0);
+    }
+
+    @Test
     void aRunIsNotTakenForHungWhileTheLastAgentCarriesItsReply() {
         shop.download = Duration.ofSeconds(100);
         shop.visit();

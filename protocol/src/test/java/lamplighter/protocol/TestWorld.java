@@ -61,6 +61,7 @@ public final class TestWorld {
     private String slowPrefix = "";
     private Duration slowBy = Duration.ZERO;
     private String lateKey = "";
+    private List<String> lateMachines = List.of();
     private Duration lateBy = Duration.ZERO;
     private double lostReplies;
     private @Nullable Failure outage;
@@ -219,7 +220,9 @@ public final class TestWorld {
                 } else if (random.nextDouble() < lostReplies) {
                     after(latency(), () -> fail.accept(new Failure(Failure.Kind.UNAVAILABLE, "the reply was lost")));
                 } else {
-                    after(latency().plus(key.equals(lateKey) ? lateBy : Duration.ZERO), () -> reply.accept(result));
+                    after(
+                            latency().plus(key.equals(lateKey) && lateMachines.contains(name) ? lateBy : Duration.ZERO),
+                            () -> reply.accept(result));
                 }
             });
         }
@@ -337,8 +340,9 @@ public final class TestWorld {
         slowBy = by;
     }
 
-    /** Calls on that key take effect as usual, and their replies come late. */
-    public void delayRepliesOn(String key, Duration by) {
+    /** Those machines' calls on that key take effect as usual, and their replies come late. */
+    public void delayRepliesOn(String key, Duration by, String... machines) {
+        lateMachines = List.of(machines);
         lateKey = key;
         lateBy = by;
     }

@@ -284,12 +284,12 @@ class UploadTest {
     }
 
     @Test
-    void anAppThatStreamsItsReplyToASmallUploadLearnsThatTheVisitorHasLeft() throws Exception {
+    void anAppThatStreamsEventsInReplyToASmallUploadLearnsThatTheVisitorHasLeft() throws Exception {
         var _ = awaitDeliveriesForEver();
         var client = chain.client().send("POST / HTTP/1.1\nHost: a\nContent-Length: 2\n\nhi");
         try (var app = chain.accept()) {
             app.head();
-            app.send("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n");
+            app.send("HTTP/1.1 200 OK\nContent-Type: text/event-stream\nTransfer-Encoding: chunked\n\n");
             client.head();
             client.close();
 

@@ -1,6 +1,5 @@
 package lamplighter.box.apps;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
@@ -26,6 +25,7 @@ import lamplighter.runner.sockets.HeldSockets;
 import lamplighter.runner.sockets.ReplyWriter;
 import lamplighter.runner.sockets.UnreadBytes;
 import lamplighter.transport.http.Exchange;
+import lamplighter.transport.http.Headers;
 import lamplighter.transport.http.Observer;
 import lamplighter.transport.http.Shares;
 import lamplighter.transport.http.Tally;
@@ -249,9 +249,14 @@ final class AdmittedRequest extends AppRequest implements Observer {
         }
     }
 
+    /** As with a lapse, only the reply ends, and not before the app has all that it has acknowledged. */
     @Override
     protected void failUnsaved(String why) {
-        fail(SERVICE_UNAVAILABLE, why);
+        if (exchange.owesAcknowledgedBody()) {
+            var _ = exchange.eventLoop().schedule(this::resumeReply, LAPSE_POLL.toMillis(), TimeUnit.MILLISECONDS);
+        } else {
+            exchange.fail(SERVICE_UNAVAILABLE, "The app may have seen the request, but " + why + ".");
+        }
     }
 
     @Override
@@ -297,7 +302,7 @@ final class AdmittedRequest extends AppRequest implements Observer {
             noteReply(ReplyKind.WEBSOCKET);
         } else {
             // A browser opens an event stream again only if it asked for it with GET.
-            boolean reopened = head.headers().get(CONTENT_TYPE, "").startsWith("text/event-stream")
+            boolean reopened = Headers.isEventStream(head.headers())
                     && exchange.request().method().equals(HttpMethod.GET);
             noteReply(reopened ? ReplyKind.EVENTS : ReplyKind.PLAIN);
         }

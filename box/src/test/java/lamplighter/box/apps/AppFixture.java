@@ -38,6 +38,7 @@ import lamplighter.apps.AppGuard;
 import lamplighter.apps.AppHost;
 import lamplighter.apps.AppTimeouts;
 import lamplighter.apps.HostedApps;
+import lamplighter.apps.Keeper;
 import lamplighter.apps.Machine;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
@@ -69,6 +70,7 @@ public final class AppFixture implements Launcher, AutoCloseable {
     Duration hangTimeout = LONG;
     Duration drainTimeout = LONG;
     Preparer.Step prepare;
+    Keeper keeper;
 
     volatile Duration edgesReplyTimeout = Duration.ofMinutes(1);
     volatile boolean patient = true;
@@ -301,6 +303,11 @@ public final class AppFixture implements Launcher, AutoCloseable {
         }
         launched.add(run);
         return OptionalInt.of(run.id);
+    }
+
+    @Override
+    public Keeper keeper() {
+        return keeper;
     }
 
     @Override

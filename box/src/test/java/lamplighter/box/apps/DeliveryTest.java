@@ -12,11 +12,19 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Scanner;
+import java.util.TreeMap;
+import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Symptoms;
+import lamplighter.runner.run.Ending;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The box stands in for a sender that has left on hearing the status. The test plays the sender and the app. */
@@ -68,6 +76,7 @@ class DeliveryTest {
             app.getOutputStream().write("1\r\n.\r\n".getBytes(US_ASCII));
             Thread.sleep(150);
         }
+        app.getOutputStream().write("0\r\n\r\n".getBytes(US_ASCII));
 
         eventually("no request is open", () -> fixture.apps.load().stream().allMatch(load -> load.open() == 0));
     }
@@ -87,13 +96,21 @@ class DeliveryTest {
         assertThat(isHungUpOnWhileItReportsProgress()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"50000, text/plain", "50000, text/event-stream", "100, text/plain"})
+    void oneWhoseBufferTookAllAtOnceIsKeptAwakeAndConnected(int length, String type) throws Exception {
+        fixture.drainTimeout = Duration.ofMillis(200);
+        readAllAndBeLeft(length, type);
+
+        assertThat(isHungUpOnWhileItReportsProgress()).isFalse();
+        eventually("it counts", () -> fixture.apps.load().stream().anyMatch(load -> load.open() == 1));
+        assertThat(fixture.tenure.symptoms).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bugs/slow-app-loses-its-own-buffer.md", withExceptions = Gap.class)
-    void soHasOneWhoseBufferTookAllAtOnce() throws Exception {
-        fixture.drainTimeout = Duration.ofSeconds(1);
-        acknowledge(BODY);
-        assertThat(app.getInputStream().readNBytes(BODY)).hasSize(BODY);
-        sender.close();
+    void evenIfItAnswersASmallBodyWithAnEventStream() throws Exception {
+        readAllAndBeLeft(100, "text/event-stream");
 
         for (int round = 0; round < 10; round++) {
             if (isHungUpOnWhileItReportsProgress()) {
@@ -103,15 +120,43 @@ class DeliveryTest {
     }
 
     @Test
-    void itsOwnerIsToldOfTheHangUp() throws Exception {
+    void aDownloadLearnsThatItsVisitorHasGoneAndItsOwnerIsTold() throws Exception {
         fixture.drainTimeout = Duration.ofSeconds(1);
-        acknowledge(BODY);
-        assertThat(app.getInputStream().readNBytes(BODY)).hasSize(BODY);
-        assertThat(fixture.tenure.symptoms).isEmpty();
+        readAllAndBeLeft(100, "text/csv");
+        byte[] chunk = ("4000\r\n" + "x".repeat(0x4000) + "\r\n").getBytes(US_ASCII);
 
-        sender.close();
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        app.getOutputStream().write(chunk);
+                        Thread.sleep(5);
+                    }
+                })
+                .isInstanceOf(IOException.class);
 
         eventually("it is noted", () -> fixture.tenure.symptoms.contains(Symptoms.Kind.CUT_UPLOAD));
+    }
+
+    @Test
+    void aWithheldAnswerOfAnAppThatDiesDuringTheUploadIsNoSuccess() throws Exception {
+        fixture.listensAtOnce = false;
+        sender = fixture.open().sendOnSocket("shop", "/", "Content-Length: " + 2 * BODY + "\r\n");
+        sender.getOutputStream().write(new byte[BODY]);
+        AppFixture.FakeRun run = fixture.nextRun();
+        run.announce(server.getLocalPort());
+        app = acceptRequest();
+        assertThat(app.getInputStream().readNBytes(BODY)).hasSize(BODY);
+        app.getOutputStream().write("HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n".getBytes(US_ASCII));
+
+        run.end(Ending.other("killed"));
+        app.close();
+
+        assertThat(new Scanner(sender.getInputStream(), US_ASCII).nextLine()).startsWith("HTTP/1.1 502");
+    }
+
+    private void readAllAndBeLeft(int length, String type) throws Exception {
+        acknowledge(length, type);
+        assertThat(app.getInputStream().readNBytes(length)).hasSize(length);
+        sender.close();
     }
 
     static final class Gap extends AssertionError {
@@ -149,14 +194,43 @@ class DeliveryTest {
         assertThat(app.getInputStream().readNBytes(2 * BODY)).hasSize(2 * BODY);
     }
 
-    /** Leaves {@link #BODY} bytes sent and unread. */
+    @Test
+    void norDoesAVolumeThatCannotBeSaved() throws Exception {
+        var keeper = new UnsavingKeeper(fixture.traffic);
+        fixture.keeper = keeper;
+        fixture.tenure.app("shop").state = new AppTenure.State.Known(
+                null,
+                new Definition(1, new TreeMap<>(Map.of("volume", "/data"))),
+                null,
+                new AppVolume("shop-1", null, 1));
+        acknowledge(2 * BODY);
+        keeper.written = 1;
+        app.getOutputStream().write("1\r\n.\r\n".getBytes(US_ASCII));
+        var other = fixture.get("shop");
+        try (var second = acceptRequest()) {
+            second.getOutputStream().write("HTTP/1.1 204 No Content\r\n\r\n".getBytes(US_ASCII));
+            assertThat(other.get().statusCode()).isEqualTo(503);
+        }
+
+        sender.getOutputStream().write(new byte[BODY]);
+        sender.close();
+
+        assertThat(app.getInputStream().readNBytes(2 * BODY)).hasSize(2 * BODY);
+    }
+
     private void acknowledge(int length) throws Exception {
+        acknowledge(length, "text/plain");
+    }
+
+    /** Leaves up to {@link #BODY} bytes sent and unread. */
+    private void acknowledge(int length, String type) throws Exception {
         fixture.listensAtOnce = false;
         sender = fixture.open().sendOnSocket("shop", "/", "Content-Length: " + length + "\r\n");
-        sender.getOutputStream().write(new byte[BODY]);
+        sender.getOutputStream().write(new byte[Math.min(length, BODY)]);
         fixture.nextRun().announce(server.getLocalPort());
         app = acceptRequest();
-        app.getOutputStream().write("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n".getBytes(US_ASCII));
+        String head = "HTTP/1.1 200 OK\r\nContent-Type: " + type + "\r\nTransfer-Encoding: chunked\r\n\r\n";
+        app.getOutputStream().write(head.getBytes(US_ASCII));
         assertThat(new Scanner(sender.getInputStream(), US_ASCII).findWithinHorizon("HTTP/1.1 200", 0))
                 .isNotNull();
     }

@@ -91,7 +91,7 @@ final class ShowAppCommand extends AppCommand {
             table.row(
                     "Cut uploads",
                     version
-                            + " was hung up on after a sender had left; that loses what it had yet to store, and is harmless to a stream");
+                            + " had a connection closed before it had ended its reply, since the visitor had left. That is harmless unless it was still storing that visitor's upload");
         }
     }
 

@@ -235,12 +235,10 @@ class FormatRaiseTest {
 
     @Test
     void aWardensSlowReadOfTheClusterObjectDoesNotUndoTheRaise() {
-        world.delayRepliesOn(Cluster.KEY, Duration.ofSeconds(8));
+        world.delayRepliesOn(Cluster.KEY, Duration.ofSeconds(3), "a", "b");
         world.takeCalls();
         world.runUntil(
                 () -> world.takeCalls().stream().anyMatch(call -> call.key().equals(Cluster.KEY)));
-        world.runFor(Duration.ofSeconds(5));
-        world.delayRepliesOn(Cluster.KEY, Duration.ZERO);
 
         raise();
         world.runFor(Duration.ofSeconds(15));

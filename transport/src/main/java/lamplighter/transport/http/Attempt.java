@@ -67,6 +67,7 @@ final class Attempt {
     private @Nullable Object replysEnd;
     private boolean reusable;
     private boolean acceptsUpload;
+    private boolean isEventStream;
     private long unreadByApp;
     private UploadRoom.@Nullable Claim room;
 
@@ -235,6 +236,23 @@ final class Attempt {
         }
     }
 
+    /** An app that has answered may turn the rest of the body down. One that died first must not seem to have taken it. */
+    private void endReplyUnlessItsAppDied() {
+        Object end = replysEnd;
+        if (end != null) {
+            replysEnd = null;
+            release(true);
+            exchange.confirmClose(byTheApp -> {
+                if (byTheApp) {
+                    reply.send(end);
+                } else {
+                    ReferenceCountUtil.release(end);
+                    exchange.broken("it died before it had the whole upload");
+                }
+            });
+        }
+    }
+
     /** The decoder takes any close for the end of a body that states no length, be it a reset or the app's death. */
     private void closedByUpstream(Outbound connection) {
         if (connection.mayHaveLostInput() && !resetEndsReply) {
@@ -296,6 +314,7 @@ final class Attempt {
             // An app that turns an upload down and closes with the body unread causes a reset.
             resetEndsReply = !upload.isEmpty() && head.status().code() >= 300;
             acceptsUpload = !upload.isEmpty() && status < 300 && !expectation.isOpen();
+            isEventStream = acceptsUpload && Headers.isEventStream(head.headers());
             upload.commit();
             if (ReplyDecoder.mayHaveBody(isHead(), head) && HttpUtil.getContentLength(head, -1L) != 0) {
                 endsByClosing = !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head);
@@ -419,7 +438,7 @@ final class Attempt {
     /** The upstream is lost: tells the exchange what may be made of that. */
     void fail(String why) {
         State was = state;
-        endReply();
+        endReplyUnlessItsAppDied();
         cancel();
         switch (was) {
             case CONNECTING -> exchange.unreachable(why);
@@ -467,7 +486,9 @@ final class Attempt {
         if (!keeps && acceptsUpload && upload.hasEnded() && !(replied && upload.isSmall())) {
             deliver(
                     connection,
-                    upload.isSmall() ? Delivery.Kind.SMALL_UPLOAD : Delivery.Kind.UPLOAD,
+                    upload.isSmall() && (upstream.isBox() || isEventStream)
+                            ? Delivery.Kind.STREAM
+                            : Delivery.Kind.UPLOAD,
                     replied || was == State.DELIVERING);
             return;
         }

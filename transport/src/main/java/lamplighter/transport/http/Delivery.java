@@ -10,14 +10,14 @@ import lamplighter.protocol.kernel.time.Spans;
  * <p>An app is told that its client has gone only once it has ended its reply. Node, for one, takes the end of its input for an abort, and
  * drops what it has buffered. A box is told at once, and then stands in itself.
  *
- * <p>No kernel shows an app's own buffers. So one that has emptied its socket keeps the connection for a while, and longer if it is silent:
- * one that goes on writing is probably a stream, which must learn that nobody listens. That while begins once it could have worked
- * through its buffers, at the pace at which it read.
+ * <p>No kernel shows an app's own buffers, and a wrong guess loses data. So one that has emptied its socket keeps the connection until it
+ * ends its reply, for as long as a client that had stayed would wait. Only a reply that shows itself to be a stream is cut sooner: it
+ * answers a small body with an event stream, or is far longer than any report on what an app can buffer.
  */
 final class Delivery {
     enum Kind {
-        /** It fits in one read. */
-        SMALL_UPLOAD,
+        /** The upload fits in one read, and a box or an event stream answers it. */
+        STREAM,
         UPLOAD,
         MESSAGES
     }
@@ -32,6 +32,8 @@ final class Delivery {
 
     /** What an app may have read and not yet stored. Node holds two reads of 64 KiB. */
     private static final long OWN_BUFFERS = 128 * 1024;
+
+    private static final long LONGEST_REPORT = 8 * OWN_BUFFERS;
 
     private final Outbound connection;
     private final Kind kind;
@@ -49,7 +51,7 @@ final class Delivery {
     private Duration reading = Duration.ZERO;
 
     /**
-     * @param quiet for how long a silent peer may read none of an upload
+     * @param quiet for how long a silent peer may read none of an upload, and an app may work on what it has read
      * @param makeWay called once the connection must give way to live visitors. That is never while an upload is unread.
      */
     Delivery(Outbound connection, Kind kind, Observer observer, Duration quiet, Runnable makeWay) {
@@ -94,7 +96,7 @@ final class Delivery {
             connection.close();
             return;
         }
-        if (still.compareTo(patience()) >= 0) {
+        if (still.compareTo(patience()) >= 0 && !mayBeStoring()) {
             observer.deliveryEnded(); // An app that never reads must still fall asleep.
         }
         if (!madeWay && (unread == 0 || kind == Kind.MESSAGES)) {
@@ -115,10 +117,20 @@ final class Delivery {
             boolean streams = connection.peerWrote() && !connection.upstream().isBox();
             return kind == Kind.MESSAGES || streams ? patience() : quiet;
         }
-        if (connection.peerWrote() && kind == Kind.SMALL_UPLOAD) {
+        if (connection.peerWrote() && kind == Kind.STREAM) {
             return Duration.ZERO;
+        } else if (mayBeStoring()) {
+            return quiet;
         }
         return connection.peerWrote() || connection.hasEndedOutput() ? observer.grace() : patience();
+    }
+
+    /** Whether an app has read everything, and has shown no sign of being done with it. */
+    private boolean mayBeStoring() {
+        boolean mayHaveMore = kind == Kind.MESSAGES
+                ? !connection.upstream().isBox()
+                : kind == Kind.UPLOAD && !connection.hasEndedOutput();
+        return unread == 0 && mayHaveMore && connection.bytesWritten() <= LONGEST_REPORT;
     }
 
     private Duration patience() {

@@ -2,6 +2,7 @@ package lamplighter.transport.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.PROXY_AUTHENTICATE;
 import static io.netty.handler.codec.http.HttpHeaderNames.PROXY_AUTHORIZATION;
@@ -22,7 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Which headers stop at this hop. */
+/** What the relay reads in headers, and which of them stop at this hop. */
 public final class Headers {
     private static final List<AsciiString> HOP_BY_HOP = List.of(
             CONNECTION,
@@ -37,6 +38,10 @@ public final class Headers {
     private static final AsciiString VIA_1_1 = AsciiString.cached("1.1 lamplighter");
 
     private Headers() {}
+
+    public static boolean isEventStream(HttpHeaders headers) {
+        return headers.get(CONTENT_TYPE, "").startsWith("text/event-stream");
+    }
 
     /**
      * Removes the standard hop-by-hop headers and those that Connection names, but never the framing, the host or an account

@@ -1,10 +1,12 @@
 package lamplighter.transport.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Errors;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
@@ -35,6 +37,7 @@ final class Outbound extends Connection {
     private boolean inputIntact = true;
     private boolean lingering;
     private boolean peerWrote;
+    private long bytesWritten;
     private boolean hasEndedOutput;
     private boolean wasKept;
     private boolean isClosed;
@@ -196,7 +199,13 @@ final class Outbound extends Connection {
         return peerWrote;
     }
 
+    /** How much that was, without heads. */
+    long bytesWritten() {
+        return bytesWritten;
+    }
+
     void forgetWrites() {
+        bytesWritten = 0;
         peerWrote = false;
     }
 
@@ -221,6 +230,11 @@ final class Outbound extends Connection {
             ReferenceCountUtil.release(piece);
         } else {
             peerWrote = true;
+            bytesWritten += switch (piece) {
+                case HttpContent part -> part.content().readableBytes();
+                case ByteBuf bytes -> bytes.readableBytes();
+                default -> 0;
+            };
             // If nothing was asked, it is a box's farewell or an app's stray bytes.
             boolean readsOn = unwanted == null ? lingering : unwanted.received(piece);
             ReferenceCountUtil.release(piece);

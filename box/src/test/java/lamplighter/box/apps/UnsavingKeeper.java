@@ -1,0 +1,66 @@
+package lamplighter.box.apps;
+
+import java.util.concurrent.Executor;
+import lamplighter.apps.Keeper;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.VolumeEdit;
+
+/** Its volumes open at once, and never save what the test says was written. */
+final class UnsavingKeeper implements Keeper {
+    volatile long written;
+
+    private final Executor traffic;
+
+    UnsavingKeeper(Executor traffic) {
+        this.traffic = traffic;
+    }
+
+    @Override
+    public Volume load(AppVolume stored, Listener listener) {
+        traffic.execute(listener::loaded);
+        return new Volume() {
+            @Override
+            public int handle() {
+                return 1;
+            }
+
+            @Override
+            public void open(long generation, long floor) {
+                traffic.execute(() -> listener.opened(floor));
+            }
+
+            @Override
+            public long written() {
+                return written;
+            }
+
+            @Override
+            public long saved() {
+                return 0;
+            }
+
+            @Override
+            public void save(long changes) {}
+
+            @Override
+            public void setHeld(boolean isHeld) {}
+
+            @Override
+            public void edit(VolumeEdit edit) {}
+
+            @Override
+            public void measure() {}
+
+            @Override
+            public void close() {}
+
+            @Override
+            public void abandon() {}
+        };
+    }
+
+    @Override
+    public Volume inherit(int handle, Listener listener) {
+        throw new UnsupportedOperationException();
+    }
+}
