@@ -112,6 +112,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Volumes in the runner: the keeper's process, mounts and limits](volumes-in-the-runner.md)
 - [Holding packets, and writes that show too early](volume-gates.md)
 - [Volumes in the agent: folders, gates, failover and the budget](volumes-in-the-agent.md)
+- [Taking back the writes of a version that failed](provisional-writes.md)
 - [Deleting a volume that may be wanted again](deleting-volumes.md)
 - [Telling heirs how far a volume had come](forgotten-saves.md)
 - [The speed of volumes: filling, uploads in the budget, cold wakes and memory](volume-speeds.md)

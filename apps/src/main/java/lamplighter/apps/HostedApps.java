@@ -1,5 +1,6 @@
 package lamplighter.apps;
 
+import lamplighter.protocol.kernel.Format;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -264,6 +265,7 @@ public final class HostedApps implements Apps {
 
     @Override
     public void setFormat(int format) {
+        box.volumes.canTakeBack = format >= Format.V5;
         Optional.ofNullable(box.host.starter().keeper()).ifPresent(keeper -> keeper.setFormat(format));
     }
 

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
             "Puts a snapshot in the place of an app's volume, and restarts the app.",
             "It takes a snapshot first, so that this can be undone."
         },
-        footer = "%nExample:%n  lamplighter volumes restore shop deploy-7-5f3c9a1e")
+        footer = "%nExample:%n  lamplighter volumes restore shop deploy-7-at-412")
 final class RestoreSnapshotCommand extends AppCommand {
     @Mixin
     ConditionOptions conditions = new ConditionOptions();

@@ -26,7 +26,7 @@ public record Export(VolumeCopy copy, List<String> folders) {
                     context.sender().conditions(),
                     "app " + name,
                     AppDefinitions.tagOf(app.app().ref(), app.versions()));
-            List<String> folders = app.versions().current().folders();
+            List<String> folders = app.versions().next().folders();
             AppVolume recorded = app.versions().volume();
             if (recorded == null) {
                 return completedFuture(of(new Download.Absent(), files, folders));

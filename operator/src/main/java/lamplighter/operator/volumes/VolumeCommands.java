@@ -65,7 +65,7 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
         return change(
                         Retention.UNDO,
                         (app, found, volume, id) -> {
-                            Definition definition = found.state().versions().current();
+                            Definition definition = found.state().versions().next();
                             if (definition.folders().isEmpty()) {
                                 throw VolumeReport.none(name);
                             }

@@ -65,7 +65,7 @@ public record VolumeReport(
         Versions versions = state.versions();
         if (versions.status() == Versions.Status.LOST) {
             throw OperatorException.conflict("the bucket has lost the state of %s; %s".formatted(app, LostApps.ADVICE));
-        } else if (versions.volume() == null && versions.current().folders().isEmpty()) {
+        } else if (versions.volume() == null && versions.next().folders().isEmpty()) {
             throw none(app);
         }
     }
@@ -94,8 +94,8 @@ public record VolumeReport(
     private static VolumeReport of(Versions versions, AppVolume volume, View view) {
         try {
             return new VolumeReport(
-                    versions.current().folders(),
-                    versions.current().volumeBytes(),
+                    versions.next().folders(),
+                    versions.next().volumeBytes(),
                     volume.id(),
                     volume.bucket(),
                     Index.sizeOf(view.root()),
@@ -111,8 +111,8 @@ public record VolumeReport(
     private static VolumeReport unread(Versions versions, @Nullable String damage) {
         AppVolume volume = versions.volume();
         return new VolumeReport(
-                versions.current().folders(),
-                versions.current().volumeBytes(),
+                versions.next().folders(),
+                versions.next().volumeBytes(),
                 volume == null ? null : volume.id(),
                 volume == null ? null : volume.bucket(),
                 new Index.Size(0, 0),
