@@ -1,10 +1,10 @@
 package lamplighter.e2e.containers;
 
-import lamplighter.e2e.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import lamplighter.e2e.Cluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,8 @@ class VolumeFoldersIT {
         cluster.ok("hosts", "add", "shop.example", "--app", "shop");
         exec("shop", "echo kept >/app/data/note");
 
-        assertThat(cluster.run("apps", "deploy", "shop", "image=" + layout + ":two").err())
+        assertThat(cluster.run("apps", "deploy", "shop", "image=" + layout + ":two")
+                        .err())
                 .contains("'/app/data'", "'/data'", "one would hide the other");
         assertThat(cluster.run("apps", "deploy", "shop", "command=sh -c 'echo spoilt >/app/data/note; exit 3'")
                         .err())
