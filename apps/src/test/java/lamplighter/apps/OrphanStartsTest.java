@@ -120,8 +120,8 @@ class OrphanStartsTest {
     @Test
     void aStandingHeirAsksEachRepositoryOfOneBuild() {
         box.apps.keepImages(List.of(
-                new AppImage(box.app("shop").app(), "shop", "0".repeat(64), 2, false),
-                new AppImage(box.app("blog").app(), "blog", "0".repeat(64), 1, false)));
+                new AppImage(box.app("shop").app(), "sites/{app}", "0".repeat(64), 2, false),
+                new AppImage(box.app("blog").app(), "sites/{app}", "0".repeat(64), 1, false)));
         box.pass(5);
 
         assertThat(box.fetched).containsExactly("image of shop", "image of blog");

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a box that dies leaves in its machine's network. */
 class NetworkLeftoversIT {
@@ -47,6 +48,7 @@ class NetworkLeftoversIT {
     void aBox() throws IOException {
         TestImages.assumeContainersCanRun();
         machine = new Machine(dir);
+        machine.sh("echo 0 >/proc/sys/net/ipv4/ip_forward");
         cluster = Cluster.startUnder(machine.wrapper(), dir);
         startBox();
     }
@@ -61,10 +63,36 @@ class NetworkLeftoversIT {
     void whicheverOfAgentAndGuardSurvivesClearsAll() {
         box.kill();
         await().atMost(PATIENCE).until(this::ownLines, String::isEmpty);
+        await().atMost(PATIENCE).until(() -> !forwards());
 
         startBox();
         guard.destroyForcibly();
         await().atMost(PATIENCE).until(this::ownLines, String::isEmpty);
+        await().atMost(PATIENCE).until(() -> !forwards());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/flush-after-a-double-kill-leaves-a-router.md", withExceptions = Gap.class)
+    void ifBothDieAFlushStillLeavesNoRouter() {
+        box.signal("STOP");
+        guard.destroyForcibly();
+        await().atMost(PATIENCE).until(() -> !machine.sh("nft list tables").matches("(?s).*lamplighter\\d.*"));
+        box.kill();
+        assertThat(machine.sh("nft list tables")).contains("lamplighter-barrier");
+
+        machine.sh("nft flush ruleset");
+
+        if (forwards()) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+    }
+
+    private boolean forwards() {
+        return !machine.sh("cat /proc/sys/net/ipv4/conf/*/forwarding | sort -u").equals("0");
     }
 
     @Test

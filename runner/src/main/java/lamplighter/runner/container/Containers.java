@@ -196,7 +196,7 @@ final class Containers implements RunKind {
     private void tendImages() {
         try {
             images.tend();
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) { // Or they would never be tended again.
             LOG.log(WARNING, "the images on the disk could not be tended: " + e.getMessage());
         }
     }

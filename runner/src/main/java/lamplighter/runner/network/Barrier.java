@@ -103,8 +103,12 @@ final class Barrier {
                 }
                 """.formatted(
                         Subnet.LINK_PREFIX,
-                        set(names.stream().filter(name -> links.getOrDefault(name, 0L) == 1), "\"%s\""),
+                        set(names.stream().filter(name -> isSetByOthers(links.getOrDefault(name, 0L))), "\"%s\""),
                         set(names.stream(), "\"%1$s\" . \"%1$s\""));
+    }
+
+    private static boolean isSetByOthers(long setting) {
+        return setting != 0 && setting != BY_A_BOX;
     }
 
     /** A set may not be empty, and nothing is forwarded from loopback. */

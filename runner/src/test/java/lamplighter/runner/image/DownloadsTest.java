@@ -93,6 +93,18 @@ class DownloadsTest {
     }
 
     @Test
+    void alsoBehindARedirectThatHasWordsOfItsOwn() throws IOException {
+        try (var storage = new FakeRegistry(shop.layout)) {
+            storage.handler = request -> request.serve(request.start(), PART);
+            forBase(request -> request.reply(307, "See there.", "Location: http://" + storage.host() + request.path()));
+
+            obtain(fetcher, registry.ref("shop", "base"), WANTED);
+
+            assertThat(storage.requests).extracting(Request::start).containsExactly(0, PART, 2 * PART, 3 * PART);
+        }
+    }
+
+    @Test
     void soDoesOneWhoseConnectionFallsSilent() throws IOException {
         hangInFirstReply();
 

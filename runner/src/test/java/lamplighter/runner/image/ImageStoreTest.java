@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What stays on a disk of 100 MiB and 2,000 inodes. */
 class ImageStoreTest {
@@ -163,6 +164,23 @@ class ImageStoreTest {
         assertThat(fetcher.lookUp(away).volumes()).containsExactly("/data");
         assertThatThrownBy(() -> obtain(fetcher, ImageRef.parse("127.0.0.1:1/other@sha256:" + digest), WANTED))
                 .hasMessageContaining("cannot be reached");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/first-to-ask-gets-an-old-image.md", withExceptions = Gap.class)
+    void andIsNotGivenToAStrangerWhoAsksFirst() throws IOException {
+        fetchAndRelease(shop.build("old", "empty", megabytes("old", 1)), WANTED);
+        shop.sh("rm disk/images/*/*/shown-by-*");
+        restart();
+
+        Origin stranger = Origin.of(ImageRef.parse("stranger.example/site"));
+        if (fetcher.store.holdOrAdopt(digestOf("old"), stranger).isPresent()) {
+            throw new Gap();
+        }
+    }
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     private static String megabytes(String file, int count) {

@@ -17,7 +17,7 @@ public record AppImage(
         @Nullable Boolean hasVolume) {
     /** What a box has or lacks. The digest is not enough, since each repository must show that it has the build. */
     public String key() {
-        return digest + " " + image;
+        return digest + " " + image.replace("{id}", app.id().text()).replace("{app}", app.name());
     }
 
     /** All that a fetch needs. */
