@@ -91,6 +91,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [An independent test of exec, archives and suspension](exec-tested.md)
 - [Sharing layers: folders or EROFS, and which fetcher](shared-layers.md)
 - [The kernel routes containers' traffic](routing-containers.md)
+- [What a customer controls, and where an exception stops](what-a-customer-controls.md)
 - [Ordinary images run unchanged](ordinary-images.md)
 - [Measuring the machine, and keeping the box's own share of it](measuring-the-machine.md)
 - [An app's life in the protocol](app-life-in-the-protocol.md)

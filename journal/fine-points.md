@@ -142,7 +142,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 | A link `lamplighterN`, with a route to a part of the reserved range 253.0.0.0/8 | The box ends, even by a crash |
 | Two nftables tables of that name. Only the box can change them, so reloading your firewall leaves them alone. No packet passes without them. | The same |
 | Two rules in iptables' `FORWARD` chain that accept that link, since Docker and ufw drop by default | The same. If agent and guard both die, the next box to start removes them. |
-| `net.ipv4.ip_forward=1`. If it was off, the table `ip lamplighter-forwarding` keeps the machine from routing between its other links. A running box has its own copy; a flush while none runs removes it for good. | You undo them, while no box runs |
+| If `net.ipv4.ip_forward` is off, `forwarding=253` on each link that did not forward, and the table `ip lamplighter-barrier`, of which each running box has its own copy | The last box ends. If agent and guard both die, the next box to start takes them over. |
 
 - The box puts a missing link, rule or setting back within 10 s.
 
@@ -161,6 +161,8 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 - A version of an app has one build, so that no wake or failover changes its code. The app's box looks the tag up when `apps create`, `set` or `deploy` names the image, and the command fails if it cannot. An image that is named by its digest needs no lookup, which spares the registry when you create many apps. An app that is created while no box can take it gets its digest before its first start. A box that cannot get the exact image refuses the app, and `status` says why, so have your registry keep the images that are deployed. Each box pins `--app-image` for itself, from its first use until the box restarts, so name a digest there.
 - A download resumes where it was cut, and fails after a minute without progress. A registry's `Retry-After` is obeyed for up to ten minutes, and a fetch that would wait for over a minute fails at once.
+- A download gives way to a faster and more urgent one for at most 10 s, or for a minute if it is a standing heir's. A fetch ends when no app has waited for it for 10 s.
+- A registry sends a layer once before it may share the box's copy. After that, its word counts for which of its repositories have that layer.
 - When the disk runs short of space or inodes, unused images are removed, those that the box keeps as an heir last. The box's own `--app-image` may lie outside any `--app-image-dir`.
 
 ### What a container gets

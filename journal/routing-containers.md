@@ -83,7 +83,7 @@ A routed packet meets other rules and defaults than a socket of the machine does
 | on a machine that | what happened | now |
 |---|---|---|
 | Forwards port 80 with `PREROUTING --dport 80 -j DNAT`, and no `-d` | A container that asked for a public server reached the private one. With `REDIRECT` it reached nothing. | A chain that comes first translates each foreign destination to itself, and the kernel asks no other. |
-| Did not forward, and reloads its firewall | The flush took `lamplighter-forwarding`, and strangers reached its private network from then on. | The guard owns a copy, and puts the original back. `flags persist` would need Linux 6.9. |
+| Did not forward, and reloads its firewall | The flush took `lamplighter-forwarding`, and strangers reached its private network from then on. | The guard owns a copy, and puts the original back. `flags persist` would need Linux 6.9. [That table was later replaced.](bugs/later-link-makes-the-machine-a-router.md) |
 | Has a UDP service on port 7946 | A container that sent from that port kept it, and got what the peer sent to the service. | Flows get only ephemeral ports. Random ones would not protect a service among those either, and would break STUN. |
 | Names a `src` in its routes | Masquerading ignores that, so the database saw another address. | A rule for each route of the main table |
 | Has an MTU of 1,280 | Each run lost its first datagram of 1,400 bytes. | A container's route has the machine's smallest MTU. |

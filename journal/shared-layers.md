@@ -115,4 +115,4 @@ A download also hangs up while a more urgent one receives more than 320 KiB a se
 A box of 0.6.1 fetched an image, and was restarted on this release with its registry refusing every pull. It served the app, and asked for nothing. It then fetched a second image,
 and 0.6.1 served both apps from the same folder again, after fetching them anew.
 
-The limit of 16 GiB counts bytes alone. An image of millions of empty files can therefore evict every unused image before it is refused for a full disk. It takes no layer that is in use.
+The limit of 16 GiB counted bytes alone, until an image got [a limit on files](bugs/image-takes-the-memory-or-the-inodes.md) too. Layers are now shared only among [repositories that have shown them](bugs/known-digest-opens-a-private-layer.md).
