@@ -223,7 +223,7 @@ public final class Doctor {
         if (!found.losesObjects().isEmpty()) {
             throw new Unfit(
                     "the lifecycle rule for the prefix '" + found.losesObjects().getFirst()
-                            + "' expires or archives the cluster's objects; remove it, or use another prefix");
+                            + "' expires or may archive the cluster's objects; remove it, or use another prefix");
         } else if (found.isVersioned() && !found.keepsOldVersions()) {
             return Finding.warning(
                     "lifecycle",

@@ -35,7 +35,11 @@ public final class BackupWriter {
     public void slot(int slot, Map<AppId, SavedState> states) {
         var saved = new TreeMap<>(states);
         saved.values().removeIf(SavedState::isNone);
-        saved.values().stream().filter(SavedState::hasLoss).forEach(state -> lostApps.add(state.app()));
+        // An app that has a definition, and still awaits an operator, is in the middle of a restore.
+        saved.values().stream()
+                .filter(state -> state.hasLoss()
+                        || (state.awaitsOperator() && state.versions().current().version() > 0))
+                .forEach(state -> lostApps.add(state.app()));
         if (!saved.isEmpty()) {
             stateDigests.put(slot, write(Manifest.statesFile(slot), new Manifest.States(saved)));
         }

@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.FreshTags;
+import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.operator.Session;
 import lamplighter.operator.recovery.Rebuild;
 import lamplighter.operator.recovery.Recovery;
 import lamplighter.operator.recovery.Replacement;
@@ -29,6 +31,7 @@ import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.Buckets;
+import lamplighter.protocol.state.move.MoveInSight;
 import lamplighter.protocol.state.roster.RosterChoices;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +93,7 @@ public final class Restore implements Replacement {
     public CompletableFuture<Result> run(Context context, RiderPolicy policy, Progress progress) {
         return (checksKeys ? keys.requireHeld(context) : Futures.done())
                 .thenCompose(_ -> oneFleet == null ? Futures.done() : oneFleet.check(context))
+                .thenCompose(_ -> refuseVolumesInAMove(context))
                 .thenCompose(_ -> Recovery.replacing(context, this, policy, progress))
                 .thenApply(recovery -> new Result(
                         backup.fleet().at(),
@@ -100,6 +104,23 @@ public final class Restore implements Replacement {
                         mayUseItsVolumeBuckets()
                                 ? List.of()
                                 : backup.fleet().choices().settings().volumeBuckets()));
+    }
+
+    /** Each volume would be refused later, with the fleet halted. */
+    private CompletableFuture<Void> refuseVolumesInAMove(Context context) {
+        if (backup.appsWithVolumes().isEmpty() || choices().settings().volumeBucket() != null) {
+            return Futures.done();
+        }
+        return Session.once(context, session -> {
+            var isInSight = new CompletableFuture<Boolean>();
+            MoveInSight.since(session.context(), session.startedAt(), isInSight::complete);
+            return isInSight.thenAccept(yes -> {
+                if (yes) {
+                    throw OperatorException.conflict(
+                            "nothing was restored: no volume can be made during 'lamplighter cluster move'; finish that first");
+                }
+            });
+        });
     }
 
     @Override

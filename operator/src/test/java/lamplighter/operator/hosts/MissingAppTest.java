@@ -11,6 +11,7 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.cluster.Profile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app that is named and does not exist may be mistyped, or a sign-up that was refused. */
 class MissingAppTest {
@@ -70,6 +71,14 @@ class MissingAppTest {
         cluster.world.await(cluster.changes.deleteApp("shop"));
         cluster.add("later.test", "shop");
         assertRefused(new Assignment("late.test", "shop", id), exactly, "and not " + id);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/X6-mistyped-app-is-made.md", withExceptions = AssertionError.class)
+    void norIsItMadeUnaskedWhereBoxesHaveADefaultApp() {
+        cluster.startBoxes("a");
+
+        assertRefused(new Assignment("www.test", "shpo"), ADD, "there is no app shpo");
     }
 
     private HostChanges.Added add(Assignment assignment, Permits permits) {

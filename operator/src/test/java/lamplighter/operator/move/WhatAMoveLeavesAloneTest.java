@@ -5,8 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import lamplighter.operator.Progress;
+import lamplighter.operator.Session;
+import lamplighter.operator.backup.ArchiveInMemory;
+import lamplighter.operator.backup.Backup;
+import lamplighter.operator.backup.Purpose;
+import lamplighter.operator.backup.Restore;
 import lamplighter.operator.fleet.Init;
+import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
@@ -16,9 +23,12 @@ import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.catalog.CatalogHead;
+import lamplighter.protocol.state.cluster.ClusterBucket;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
+import lamplighter.protocol.state.move.MovingBucket;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The other buckets are prefixes of the first. */
 class WhatAMoveLeavesAloneTest {
@@ -95,6 +105,34 @@ class WhatAMoveLeavesAloneTest {
         world.runUntil(late::isDone);
 
         assertThat(late.exceptionNow()).hasMessageFindingMatch("held up for too long|since this command was given");
+    }
+
+    @Test
+    void aNodeThatFollowsMovesKnowsWhereTheClusterIs() {
+        var bucket = new MovingBucket(
+                context.on(new ClusterBucket(context.bucket())), address -> open(address.bucket()), _ -> {});
+        assertThat(bucket.destination()).isEmpty();
+
+        move(Sender.SELF, FIRST, SECOND);
+        move(Sender.SELF, SECOND, THIRD);
+        world.await(Session.once(context.on(bucket), Session::roster));
+
+        assertThat(bucket.destination()).contains(new BucketAddress(THIRD, null));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/X8-emptied-former-bucket.md", withExceptions = AssertionError.class)
+    void aRestoreIntoTheEmptiedFormerBucketIsRefused() {
+        var first = new BucketAddress(FIRST, null);
+        var archive = new ArchiveInMemory(new TreeMap<>());
+        world.await(Backup.run(context, first, archive, Progress.NONE));
+        move(Sender.SELF, FIRST, SECOND);
+        world.keys("").stream().filter(key -> !key.startsWith(SECOND)).forEach(world::erase);
+
+        assertThatThrownBy(() -> world.await(Restore.of(archive, Progress.NONE)
+                        .into(first, address -> open(address.bucket()), Purpose.UNSTATED)
+                        .run(context, RiderPolicy.NONE_CUT_OFF, Progress.NONE)))
+                .hasMessageContaining("nothing was restored");
     }
 
     private Sender stalled() {

@@ -30,12 +30,15 @@ import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestCluster;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.PrefixedBucket;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.volume.Ending;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.VolumeId;
@@ -431,5 +434,35 @@ class VolumeBackupTest extends WithVolumes {
         change.run();
 
         assertThat(tags).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aBackupNamesAnAppWhoseRestoreIsUnfinished() {
+        backUp();
+        for (int calls = 1; versions(SHOP).mayRun(); calls += 3) {
+            assertThat(interrupt(calls, context -> restoringApp(context, SHOP, SHOP)))
+                    .isTrue();
+        }
+
+        assertThat(world.await(Backup.run(cluster.context, new ArchiveInMemory(new TreeMap<>()), Progress.NONE))
+                        .lostApps())
+                .containsExactly(SHOP);
+    }
+
+    @Test
+    void aRestoreOfVolumesDuringAMoveHaltsNothing() {
+        backUp();
+        world.store(
+                BucketMove.KEY,
+                Json.encode(new BucketMove(
+                        "m",
+                        new BucketAddress("s3://new", null),
+                        BucketMove.Stage.BEGUN,
+                        new StoreTime(0),
+                        0,
+                        0,
+                        List.of())));
+
+        assertThatThrownBy(() -> restore(cluster)).hasMessageContainingAll("nothing was restored", "cluster move");
     }
 }

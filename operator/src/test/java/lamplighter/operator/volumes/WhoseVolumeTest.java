@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import lamplighter.operator.Progress;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.backup.AppRestore;
 import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.Purpose;
 import lamplighter.operator.backup.Restore;
 import lamplighter.operator.fleet.ClusterSettings;
+import lamplighter.operator.fleet.FormatRaise;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.protocol.TestCluster;
@@ -57,6 +61,25 @@ class WhoseVolumeTest extends WithVolumes {
         assertThat(text(world.await(Export.ofOrphan(cluster.context, orphan.id(), new InMemory(), Progress.NONE))
                         .copy()))
                 .isEqualTo("only copy");
+    }
+
+    @Test
+    void aBackupFromBeforeThereWereVolumesDetachesNone() {
+        TestCluster old = TestCluster.ofFormat3(2, 2);
+        var definitions = new AppDefinitions(old.context, old.changes, Sealer.NONE);
+        old.keepsVolumes = true;
+        old.add(SHOP, null);
+        old.startBoxes("a");
+        old.world.await(definitions.set(SHOP, Map.of("env.A", "1")));
+        old.world.await(Backup.run(old.context, archive, Progress.NONE));
+        old.world.await(FormatRaise.run(old.context));
+        old.world.await(definitions.set(SHOP, Map.of("image", "shop:1", "volume", "/data")));
+        old.world.await(commands(old.context, SHOP).replace(_ -> uploadOf("confirmed")));
+
+        restore(old);
+        old.settle();
+
+        assertThat(text(old, SHOP)).isEqualTo("confirmed");
     }
 
     @Test

@@ -18,8 +18,8 @@ public record Retention(boolean isVersioned, boolean keepsOldVersions, List<Stri
     /** A slot that commits without a pause makes 770,000 versions a day, and S3 throttles a key that has millions. */
     public static final int MOST_NONCURRENT_DAYS = 1;
 
-    /** Storage classes from which an object must be restored before it can be read. */
-    private static final List<String> ARCHIVES = List.of("GLACIER", "DEEP_ARCHIVE");
+    /** Storage classes from which an object must be restored before it can be read. Intelligent-Tiering has such tiers, which no lifecycle rule shows. */
+    private static final List<String> ARCHIVES = List.of("GLACIER", "DEEP_ARCHIVE", "INTELLIGENT_TIERING");
 
     private static final List<String> FOLDERS = List.of(
             "cluster", "roster", "rosters/", "beats/", "apps/", "catalog/", "edges", "state/", "volumes/", "format-3/");

@@ -32,6 +32,7 @@ class RetentionTest {
         "'', " + ON + "<Prefix>prod/state/</Prefix>" + CURRENT + ", false, true",
         "'', " + ON + CURRENT + ", false, true",
         "'', " + ON + "<Transition><StorageClass>GLACIER</StorageClass></Transition>, false, true",
+        "'', " + ON + "<Transition><StorageClass>INTELLIGENT_TIERING</StorageClass></Transition>, false, true",
         "'', " + ON + MARKERS + ", false, false"
     })
     void onlyRulesThatCoverTheClustersObjectsCount(String versioning, String rule, boolean piles, boolean loses) {
