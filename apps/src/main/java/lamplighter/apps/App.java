@@ -113,6 +113,12 @@ final class App {
             request.refuseForApp("suspended", "The app is suspended.");
             return;
         }
+        if (request.isExec() && job.isKnownToBe(versions.settled())) {
+            request.refuseForApp(
+                    APP_FAILED,
+                    "The app has a schedule and has never listened, so it is a job, and a command does not start it.");
+            return;
+        }
         visitors.noteUnanswered();
         if (volume.mustNotChange() && !request.isRead()) {
             request.turnAway(Refusal.BUCKET_AWAY);
@@ -153,7 +159,7 @@ final class App {
         if (phase instanceof Phase.Starting(WatchedRun run) && !run.isOnTrial()) {
             job.tryIfOwed(run.definition());
         }
-        if (phase instanceof Phase.Queued || isAwake()) { // Its state has been read, so its job's result is known.
+        if (isAwake()) { // Otherwise its launch will review them.
             job.review(wants, versions.settled());
         }
         wakeIfWanted();
@@ -263,7 +269,7 @@ final class App {
                 versions.wasRead(known.nextRun());
                 habits = box.habitsOf(versions.settled());
                 job.stateWasRead();
-                job.review(wants, versions.settled());
+                dropWhatIsNoReasonToRun();
                 String objection = box.objectionTo(versions.next());
                 bar = null;
                 box.early.review(this);
@@ -356,6 +362,17 @@ final class App {
         callOffStart();
         wakeIfWanted();
         return false;
+    }
+
+    /** The gate before every launch: whatever has woken it, a job runs only if it is owed a run. Its state must have been read. */
+    void dropWhatIsNoReasonToRun() {
+        job.review(wants, versions.settled());
+        if (job.isKnownToBe(versions.settled())) {
+            for (AppRequest command : visitors.takeCommands()) {
+                serve(command);
+                reviseUnanswered();
+            }
+        }
     }
 
     /** Only before it has a run. */
@@ -704,7 +721,7 @@ final class App {
     }
 
     boolean isAlwaysOn() {
-        return habits.alwaysOn() && !tenure.isSuspended();
+        return habits.alwaysOn() && !tenure.isSuspended() && !job.is(versions.settled());
     }
 
     /** After a commit that is not settled, as in an outage, its next run could not start. And a run that stops may write. */

@@ -38,6 +38,7 @@ final class Job {
     /** Null until the app's state has been read, if not for longer. */
     private @Nullable JobResult last;
 
+    private boolean isRead;
     private boolean running;
     private LocalTick pausesUntil = LocalTick.LONG_AGO;
 
@@ -50,11 +51,14 @@ final class Job {
     void comes(StoreTime time) {
         if (!running) {
             due = time;
+        } else if (!requireNonNull(last).covers(time)) {
+            record(last.skipping(time)); // Or the app's next box would make up for it.
         }
     }
 
     /** No run of the app is left, so a try that the bucket calls running has been lost. */
     void stateWasRead() {
+        isRead = true;
         last = last == null ? tenure.lastJob() : last;
         if (last != null && last.status() == Status.RUNNING) {
             record(last.ended(Status.INTERRUPTED, 0, "its box died, or lost the app"));
@@ -77,7 +81,17 @@ final class Job {
 
     /** Whether a run of that version, which has not listened, is done if it exits with status 0. */
     boolean mayBe(Definition version) {
-        return version.schedule().isPresent() && !box.habitsOf(version).alwaysOn();
+        return version.schedule().isPresent() && !version.alwaysOn().orElse(false);
+    }
+
+    /** Whether that version is to be taken for a job, which only its schedule, a deploy or a visitor may start. */
+    boolean is(Definition version) {
+        return mayBe(version) && !hasListened();
+    }
+
+    /** The same, but false until the app's state has shown whether it has ever listened. */
+    boolean isKnownToBe(Definition version) {
+        return (isRead || hasResult()) && is(version);
     }
 
     /** Whether a run with a schedule has shown the app to be a server. */
@@ -125,7 +139,8 @@ final class Job {
         if (!isOwed()) {
             wants.remove(Want.SCHEDULE);
         }
-        if (mayBe(next) && !hasListened()) {
+        if (is(next)) {
+            wants.remove(Want.ALWAYS_ON);
             wants.remove(Want.VISITOR);
             wants.remove(Want.FAILOVER);
             if (hasResult()) {
@@ -141,7 +156,7 @@ final class Job {
         } else if (isOwed() && !(how == Status.LISTENED && listens(run.definition()))) {
             record(nextTry(run.definition()).ended(how, 0, null));
         } else if (last == null && how == Status.LISTENED && mayBe(run.definition())) {
-            record(new JobResult(NO_TIME, how, 0, 0, run.definition().version(), box.name(), 0, null, true));
+            record(new JobResult(NO_TIME, how, 0, 0, run.definition().version(), box.name(), 0, null, true, null));
         }
         due = null;
     }
@@ -189,7 +204,7 @@ final class Job {
     }
 
     private boolean isNewTime() {
-        return due != null && (last == null || !last.due().equals(due));
+        return due != null && (last == null || !last.covers(due));
     }
 
     private boolean listens(Definition run) {
@@ -209,7 +224,8 @@ final class Job {
                 box.name(),
                 0,
                 null,
-                wasServer());
+                wasServer(),
+                isNewTime() ? null : requireNonNull(last).skipped());
     }
 
     private JobResult endTry(WatchedRun run, Status how, @Nullable String why) {

@@ -33,5 +33,6 @@ final class RestartBackoff {
 
     void reset() {
         failures = 0;
+        until = LocalTick.LONG_AGO;
     }
 }

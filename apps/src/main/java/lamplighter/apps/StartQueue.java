@@ -157,6 +157,7 @@ public final class StartQueue {
     }
 
     private void review() {
+        List.copyOf(queued.keySet()).forEach(App::dropWhatIsNoReasonToRun);
         // A fetch may outlast its visitors, and its failure must still be told.
         queued.keySet().stream()
                 .filter(app -> !app.isWanted() && !isFetching(app))

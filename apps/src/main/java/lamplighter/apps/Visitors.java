@@ -74,6 +74,13 @@ final class Visitors {
         return taken;
     }
 
+    /** Those of {@code apps exec}. */
+    List<AppRequest> takeCommands() {
+        List<AppRequest> taken = waiting.stream().filter(AppRequest::isExec).toList();
+        taken.forEach(waiting::remove);
+        return taken;
+    }
+
     /** How many wait on this box. */
     int count() {
         return waiting.size();

@@ -3,6 +3,7 @@ package lamplighter.apps;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +79,79 @@ class JobTest {
         box.pass(60);
 
         assertThat(box.runs).hasSize(1);
+    }
+
+    @Test
+    void norDoesItsNextBoxMakeUpForTheTimeThatWasSkipped() {
+        start();
+        comes(2);
+        job.run().exit(Exit.CLEAN);
+        box.pass(5);
+        var heir = new TestBox();
+        TestApp inherited = heir.app("job");
+        inherited.definition = job.definition;
+        inherited.job = job.job;
+
+        heir.apps.wakeFor(inherited, hour(2), 1);
+        heir.pass(5);
+        assertThat(heir.runs).isEmpty();
+
+        heir.apps.wakeFor(inherited, hour(3), 1);
+        heir.pass(5);
+        assertThat(heir.runs).hasSize(1);
+    }
+
+    @Test
+    void aFinishedTimeThatComesAgainWhileTheHeirOpensItsVolumeStartsNothing() {
+        start();
+        job.run().exit(Exit.CLEAN);
+        box.pass(5);
+        var heir = new TestBox();
+        TestKeeper keeper = heir.keepVolumes();
+        TestApp inherited = heir.app("job");
+        inherited.definition = definition(1, "schedule", "0 * * * *", "volume", "/data");
+        inherited.job = job.job;
+        keeper.isAway = true;
+        heir.apps.wake(inherited, Want.VISITOR, 1);
+        heir.pass(1);
+
+        heir.apps.wakeFor(inherited, hour(1), 1);
+        heir.pass(1);
+        keeper.isAway = false;
+        heir.pass(10);
+
+        assertThat(heir.runs).isEmpty();
+    }
+
+    @Test
+    void aCommandIsRefusedAndStartsNoJob() {
+        job.definition = definition(1, "schedule", "0 * * * *");
+
+        for (int calls = 0; calls < 2; calls++) {
+            var _ = job.get(TestBox.EXEC, Duration.ZERO);
+            box.pass(5);
+        }
+
+        assertThat(job.answers).containsExactly("app-failed", "app-failed");
+        assertThat(box.runs).isEmpty();
+        assertThat(box.troubles()).isEmpty();
+    }
+
+    @Test
+    void aBoxThatKeepsAppsOnRunsAJobOnlyAtItsTimes() {
+        var keepsOn = new TestBox(definition(0, "always-on", "on"));
+        TestApp its = keepsOn.app("job");
+        its.definition = definition(1, "schedule", "0 * * * *");
+        its.startSleep = NEVER;
+        keepsOn.apps.wakeFor(its, hour(1), 1);
+        keepsOn.pass(1);
+
+        its.run().exit(Exit.CLEAN);
+        keepsOn.pass(100);
+
+        assertThat(keepsOn.runs).hasSize(1);
+        assertThat(its.job.status()).isEqualTo(Status.SUCCEEDED);
+        assertThat(keepsOn.troubles()).isEmpty();
     }
 
     @Test

@@ -22,6 +22,15 @@ class RestartBackoffTest {
     }
 
     @Test
+    void aRepairEndsThePause() {
+        var _ = backoff.failed(NOW, NOW, false);
+
+        backoff.reset();
+
+        assertThat(backoff.isWaiting(NOW)).isFalse();
+    }
+
+    @Test
     void appThatWasServingIsForgivenOneCrashForEachStableRun() {
         assertThat(backoff.failed(NOW, NOW, true)).isZero();
         assertThat(backoff.failed(NOW, NOW, true)).isPositive();

@@ -64,6 +64,9 @@ final class TestBox implements Machine, Tenure, Gate {
     double agentCores;
     long diskBytes = Long.MAX_VALUE;
     boolean measures = true;
+    /** The path of a request that runs a command. */
+    static final String EXEC = "exec";
+
     boolean open = true;
     boolean mayReply = true;
     boolean runsInsideAgent;
@@ -79,6 +82,11 @@ final class TestBox implements Machine, Tenure, Gate {
     private @Nullable TestKeeper keeper;
 
     TestBox() {
+        this(Definition.NONE);
+    }
+
+    /** @param defaults what the box's flags say */
+    TestBox(Definition defaults) {
         AppEvents events = new AppEvents() {};
         var host = new AppHost(
                 new Starter(),
@@ -87,7 +95,8 @@ final class TestBox implements Machine, Tenure, Gate {
                 AppTimeouts.DEFAULT.start(),
                 AppHost.DEFAULT_HANG_TIMEOUT,
                 clock,
-                events);
+                events,
+                defaults);
         apps = new HostedApps(host, AppTimeouts.DEFAULT, AppGuard.NONE);
         apps.runOn(new Profile("box-1", "east", "", "", 1, ""));
         step();
@@ -671,6 +680,11 @@ final class TestBox implements Machine, Tenure, Gate {
                 outcome.complete(how);
                 noteEnded();
             }
+        }
+
+        @Override
+        protected boolean isExec() {
+            return path.equals(EXEC);
         }
 
         @Override

@@ -356,7 +356,7 @@ public final class TestWorld {
         };
     }
 
-    private StoreTime storeTime() {
+    public StoreTime storeTime() {
         return new StoreTime(
                 EPOCH_MILLIS + clockStep.toMillis() + Duration.ofNanos(nanos).toSeconds() * 1000);
     }

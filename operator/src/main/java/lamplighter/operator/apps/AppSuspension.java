@@ -3,6 +3,7 @@ package lamplighter.operator.apps;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -139,7 +140,11 @@ final class AppSuspension {
         }
         var edit = new DefinitionEdit.Suspend(app, Suspension.after(versions.suspension(), suspends, request));
         drafted = edit.applyTo(versions);
-        return Optional.of(List.of(edit));
+        var edits = new ArrayList<DefinitionEdit>(List.of(edit));
+        if (!suspends && versions.isSuspended() && versions.current().schedule().isPresent()) {
+            edits.addAll(registry.startOfSchedule(app));
+        }
+        return Optional.of(edits);
     }
 
     private boolean isMadeIn(Versions versions) {

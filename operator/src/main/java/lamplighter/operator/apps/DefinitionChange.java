@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -260,10 +261,14 @@ final class DefinitionChange {
                 kind == Kind.CREATE ? registry.creationId() : intent.id());
         DefinitionEdit edit =
                 isForItsBox() ? new DefinitionEdit.BeginDeploy(app, attempt) : new DefinitionEdit.SetNext(app, attempt);
-        return Optional.of(List.of(
-                kind == Kind.CREATE && versions.status() != Versions.Status.AWAITED
-                        ? new DefinitionEdit.Replace(app, edit.applyTo(Versions.AWAITED))
-                        : edit));
+        boolean startsAfresh = kind == Kind.CREATE && versions.status() != Versions.Status.AWAITED;
+        var edits = new ArrayList<DefinitionEdit>();
+        edits.add(startsAfresh ? new DefinitionEdit.Replace(app, edit.applyTo(Versions.AWAITED)) : edit);
+        if (next.schedule().isPresent()
+                && (startsAfresh || !next.schedule().equals(versions.current().schedule()))) {
+            edits.addAll(registry.startOfSchedule(app));
+        }
+        return Optional.of(edits);
     }
 
     /**

@@ -21,6 +21,7 @@ import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.catalog.RequestRow;
@@ -61,6 +62,13 @@ public final class AppRegistry {
     /** Whether whoever gave the command still waits for its answer. */
     public boolean isAwaited() {
         return awaited.getAsBoolean();
+    }
+
+    /** What to place beside a change that starts the app's schedule now, so that no box makes up for an earlier time. */
+    public List<DefinitionEdit> startOfSchedule(AppRef app) {
+        return writer.roster().format() < Format.V5
+                ? List.of()
+                : List.of(new DefinitionEdit.Scheduled(app, writer.storeClock()));
     }
 
     /** The app, once any move or deletion of it that was under way is over. */

@@ -13,6 +13,7 @@ import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.catalog.CatalogReader;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -79,6 +80,10 @@ final class CatalogWriter {
     }
 
     /** For an edit: the roster that was read beside its draft. */
+    StoreTime storeClock() {
+        return session.rosters().storeClock();
+    }
+
     Roster roster() {
         return session.rosters().roster();
     }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class JobResultsTest {
     private static final String APP = "a0.example";
     private static final JobResult DONE =
-            new JobResult(new StoreTime(60_000), JobResult.Status.SUCCEEDED, 1, 0, 1, "a", 5, null, false);
+            new JobResult(new StoreTime(60_000), JobResult.Status.SUCCEEDED, 1, 0, 1, "a", 5, null, false, null);
 
     private final TestCluster cluster = TestCluster.ofFormat3(1, 2);
     private final AppDefinitions definitions = new AppDefinitions(cluster.context, cluster.changes, Sealer.NONE);

@@ -169,6 +169,34 @@ class UnaskedWakesTest extends DefinedFleet {
         assertThat(cluster.woken).containsExactly(first);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anHeirMakesUpForNoTimeFromBeforeTheScheduleWasSetOrResumed(boolean resumes) {
+        if (resumes) {
+            set("schedule=* * * * *");
+            world.await(definitions.suspend(SHOP));
+        }
+        world.runFor(Duration.ofMinutes(2));
+        world.runUntil(() -> secondOfTheMinute() == 5);
+        cluster.woken.clear();
+        if (resumes) {
+            world.await(definitions.resume(SHOP));
+        } else {
+            set("schedule=* * * * *");
+        }
+
+        cluster.shutDown(owner());
+        world.runUntil(() -> secondOfTheMinute() == 55);
+        assertThat(cluster.woken).isEmpty();
+
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.woken).hasSize(1);
+    }
+
+    private long secondOfTheMinute() {
+        return world.storeTime().epochMillis() / 1000 % 60;
+    }
+
     @Test
     void aSlotWithNoSuchAppReadsNoCatalog() {
         set("always-on=on");

@@ -24,7 +24,7 @@ final class JobResults {
     }
 
     void note(AppId app, JobResult result) {
-        unwritten.put(app, result);
+        unwritten.put(app, ownership.roster().format() >= Format.V5 ? result : result.skipping(null));
     }
 
     /** The app's result, as the next write will leave it. */

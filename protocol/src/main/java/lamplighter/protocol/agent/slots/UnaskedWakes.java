@@ -27,6 +27,7 @@ import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.Schedule;
+import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Branch;
 import lamplighter.protocol.state.binding.DefinitionEdit;
@@ -277,7 +278,8 @@ final class UnaskedWakes {
                                         && define.app().equals(id));
 
                 sleeper.schedule = definition.schedule().map(Schedule::parse).orElse(null);
-                sleeper.plan(ownership.follower().storeClock(), isNew ? Duration.ZERO : CATCH_UP);
+                StoreTime now = ownership.follower().storeClock();
+                sleeper.plan(now, isNew ? Duration.ZERO : catchUp(state.versions(), now));
                 FailedStarts failed = binding.failedStarts().get(id);
                 // Its last box may have tried for longer than a time is made up for.
                 if (!isNew
@@ -300,6 +302,13 @@ final class UnaskedWakes {
                 sleepers.remove(id); // It is found again when it is given a state.
             }
         });
+    }
+
+    /** No further back than to when the schedule was set or resumed. */
+    private static Duration catchUp(Versions versions, StoreTime now) {
+        return versions.scheduledAt() == null
+                ? CATCH_UP
+                : Spans.max(Duration.ZERO, Spans.min(CATCH_UP, now.since(versions.scheduledAt())));
     }
 
     /** An app that is being created, or is arriving, is in the binding a moment before the catalog says so. */

@@ -1,5 +1,6 @@
 package lamplighter.protocol.state.app;
 
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tries those that have begun
  * @param cause null unless the latest try ended badly
  * @param wasServer whether the app has listened, in whichever version, and has succeeded at none of its times since
+ * @param skipped the latest time that came during one of its tries, and so is owed nothing
  */
 public record JobResult(
         StoreTime due,
@@ -22,7 +24,8 @@ public record JobResult(
         String box,
         long tookMillis,
         @Nullable String cause,
-        boolean wasServer) {
+        boolean wasServer,
+        @Format5 @Nullable StoreTime skipped) {
     public enum Status {
         RUNNING,
         /** It exited with status 0. */
@@ -51,10 +54,20 @@ public record JobResult(
                 box,
                 millis,
                 why,
-                isDone ? how == Status.LISTENED : wasServer);
+                isDone ? how == Status.LISTENED : wasServer,
+                skipped);
     }
 
     public JobResult withTries(int begun, int left) {
-        return new JobResult(due, status, begun, left, version, box, tookMillis, cause, wasServer);
+        return new JobResult(due, status, begun, left, version, box, tookMillis, cause, wasServer, skipped);
+    }
+
+    public JobResult skipping(@Nullable StoreTime time) {
+        return new JobResult(due, status, tries, triesLeft, version, box, tookMillis, cause, wasServer, time);
+    }
+
+    /** Whether that time has been dealt with, or is being. */
+    public boolean covers(StoreTime time) {
+        return time.equals(due) || time.equals(skipped);
     }
 }

@@ -12,8 +12,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.RequestId;
+import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param symptoms of the last version to have shown any
  * @param volume null until a version with folders is about to run. It outlasts every version, even one that has no folders.
  * @param suspension null until an operator first suspends or resumes the app
+ * @param scheduledAt when its schedule was last set or resumed. No time before that is owed a run.
  */
 public record Versions(
         Status status,
@@ -50,7 +53,8 @@ public record Versions(
 
         @Format4 @Nullable Symptoms symptoms,
         @Format4 @Nullable AppVolume volume,
-        @Format4 @Nullable Suspension suspension) {
+        @Format4 @Nullable Suspension suspension,
+        @Format5 @Nullable StoreTime scheduledAt) {
     /** An app that has never been given a definition is taken to have served without one. */
     public static final Versions NONE = blank(Status.SERVED);
 
@@ -117,7 +121,8 @@ public record Versions(
             @Format4 @Nullable RequestId id) {}
 
     private static Versions blank(Status status) {
-        return new Versions(status, Definition.NONE, null, null, List.of(), null, null, List.of(), null, null, null);
+        return new Versions(
+                status, Definition.NONE, null, null, List.of(), null, null, List.of(), null, null, null, null);
     }
 
     public boolean isSuspended() {
@@ -265,7 +270,8 @@ public record Versions(
                 history,
                 symptoms,
                 volume,
-                suspension);
+                suspension,
+                scheduledAt);
     }
 
     /** A run of that version has failed to start. That counts only against a version which has never served, and has a fallback. */
@@ -282,7 +288,8 @@ public record Versions(
                         history,
                         symptoms,
                         volume,
-                        suspension)
+                        suspension,
+                        scheduledAt)
                 : this;
     }
 
@@ -302,12 +309,24 @@ public record Versions(
                 history,
                 symptoms,
                 volume,
-                suspension);
+                suspension,
+                scheduledAt);
     }
 
     public Versions showing(@Nullable Symptoms seen) {
         return new Versions(
-                status, current, earlier, deploying, log, changed, failure, history, seen, volume, suspension);
+                status,
+                current,
+                earlier,
+                deploying,
+                log,
+                changed,
+                failure,
+                history,
+                seen,
+                volume,
+                suspension,
+                scheduledAt);
     }
 
     public boolean hasVolume(String id) {
@@ -316,12 +335,39 @@ public record Versions(
 
     public Versions withVolume(@Nullable AppVolume other) {
         return new Versions(
-                status, current, earlier, deploying, log, changed, failure, history, symptoms, other, suspension);
+                status,
+                current,
+                earlier,
+                deploying,
+                log,
+                changed,
+                failure,
+                history,
+                symptoms,
+                other,
+                suspension,
+                scheduledAt);
+    }
+
+    public Versions scheduled(StoreTime at) {
+        return new Versions(
+                status, current, earlier, deploying, log, changed, failure, history, symptoms, volume, suspension, at);
     }
 
     public Versions withSuspension(@Nullable Suspension other) {
         return new Versions(
-                status, current, earlier, deploying, log, changed, failure, history, symptoms, volume, other);
+                status,
+                current,
+                earlier,
+                deploying,
+                log,
+                changed,
+                failure,
+                history,
+                symptoms,
+                volume,
+                other,
+                scheduledAt);
     }
 
     /** The same, for an app that must not run until an operator has finished with it. */
@@ -338,7 +384,8 @@ public record Versions(
                 history,
                 symptoms,
                 volume,
-                suspension);
+                suspension,
+                scheduledAt);
     }
 
     /**
@@ -359,7 +406,8 @@ public record Versions(
                 backup.history,
                 backup.symptoms,
                 volume,
-                suspension == null ? backup.suspension : suspension);
+                suspension == null ? backup.suspension : suspension,
+                scheduledAt);
     }
 
     /** The first volume to be stored stands. */
@@ -395,7 +443,8 @@ public record Versions(
                 next.keepsHistory() ? keptAsFarAsTheyFit() : history,
                 symptoms,
                 volume,
-                suspension);
+                suspension,
+                scheduledAt);
     }
 
     private List<Definition> keptAsFarAsTheyFit() {
@@ -408,7 +457,18 @@ public record Versions(
 
     private Versions with(@Nullable Attempt attempt, List<Outcome> logged) {
         return new Versions(
-                status, current, earlier, attempt, logged, changed, failure, history, symptoms, volume, suspension);
+                status,
+                current,
+                earlier,
+                attempt,
+                logged,
+                changed,
+                failure,
+                history,
+                symptoms,
+                volume,
+                suspension,
+                scheduledAt);
     }
 
     private List<Outcome> logging(Attempt attempt, Ending ending, @Nullable String cause) {

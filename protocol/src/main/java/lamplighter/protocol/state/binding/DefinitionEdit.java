@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(DefinitionEdit.VolumeMade.class),
     @JsonSubTypes.Type(DefinitionEdit.VolumeSaved.class),
     @JsonSubTypes.Type(DefinitionEdit.SetVolume.class),
-    @JsonSubTypes.Type(DefinitionEdit.Suspend.class)
+    @JsonSubTypes.Type(DefinitionEdit.Suspend.class),
+    @JsonSubTypes.Type(DefinitionEdit.Scheduled.class)
 })
 public sealed interface DefinitionEdit {
     AppRef app();
@@ -46,6 +48,7 @@ public sealed interface DefinitionEdit {
             case VolumeSaved saved -> before.volumeSaved(saved.volume());
             case SetVolume set -> before.withVolume(set.volume());
             case Suspend suspend -> before.withSuspension(suspend.suspension());
+            case Scheduled scheduled -> before.scheduled(scheduled.at());
             case Pinned pinned -> before.pinned(pinned.found());
             case Failed failed -> before.failed(failed.run(), failed.cause());
         };
@@ -79,6 +82,9 @@ public sealed interface DefinitionEdit {
 
     /** An operator's, which suspends the app or resumes it. */
     record Suspend(AppRef app, @Format4 Suspension suspension) implements DefinitionEdit {}
+
+    /** An operator's, beside a change that sets the app's schedule or resumes it. */
+    record Scheduled(AppRef app, @Format5 StoreTime at) implements DefinitionEdit {}
 
     /**
      * What the next start would find out again. It goes straight into the app's page, or is dropped. So it never lies in a stored
