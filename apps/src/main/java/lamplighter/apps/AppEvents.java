@@ -56,6 +56,9 @@ public interface AppEvents {
     /** Unasked. */
     default void volumeEnded(String app, String why) {}
 
+    /** The box has been forced to give up what the app wrote after its last save. */
+    default void lostWrites(String app, String why) {}
+
     /** @param saves since the last time */
     default void surveyedVolumes(VolumeUse use, long saves) {}
 

@@ -44,6 +44,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     private record Expected(Notice notice, LoadedVolume volume) {}
 
     final VolumeSurvey survey;
+    final LostWrites lost;
     /** Whether a head may name a checkpoint, as from bucket format 5. Any thread may set it. */
     volatile boolean canTakeBack;
 
@@ -60,7 +61,8 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         this.box = box;
         traffic = host.traffic();
         events = host.events();
-        survey = new VolumeSurvey(events);
+        lost = new LostWrites(box, host);
+        survey = new VolumeSurvey(events, lost);
     }
 
     /** Why an app of that definition cannot have its folders here, or null. */

@@ -3,6 +3,7 @@ package lamplighter.apps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -70,6 +71,13 @@ final class HeldVolume implements LoadedVolume.Holder {
     private boolean awaitsVerdict;
     private boolean isInUse;
     private boolean isReleased;
+
+    /** Whether its latest run has been asked to stop, and may be writing what it has kept in memory. */
+    private boolean isStopping;
+
+    /** Why that run's writes are lost, if they are. */
+    private @Nullable String lostAtStop;
+
     private int steps;
 
     /** What waits while the volume is being replaced, and otherwise null. */
@@ -205,7 +213,31 @@ final class HeldVolume implements LoadedVolume.Holder {
     void runLaunched(Definition version) {
         volumes.restsNoMore(this);
         isInUse = forRunOf(version) != null;
+        isStopping = false;
+        lostAtStop = null;
         rest();
+    }
+
+    void runStops() {
+        isStopping = isInUse;
+    }
+
+    /**
+     * After the last save has failed. If the run was asked to stop, whoever asked hears of the loss before the stop is over.
+     *
+     * @param then is told why the writes of such a run are lost
+     */
+    void onceLossIsTold(Consumer<Optional<String>> then) {
+        String why = lostAtStop;
+        if (why == null) {
+            then.accept(Optional.empty());
+        } else {
+            steps++;
+            volumes.lost.onceTold(() -> isReleased, () -> {
+                steps--;
+                then.accept(Optional.of(VolumeUse.Loss.text(tenure.app().name(), why)));
+            });
+        }
     }
 
     /** The app is asleep, or its run has no folders. */
@@ -255,7 +287,10 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (loaded != null && loaded.isOpen()) {
             loaded.lookForChanges();
             volumes.survey.add(VolumeUse.of(
-                    tenure.app().name(), loaded.bytes().orElse(0), version.volumeBytes(), trouble() != null));
+                    tenure.app().name(),
+                    loaded.bytes().orElse(0),
+                    loaded.isNearlyFull(version.volumeBytes()),
+                    isStuck()));
             reportUse(loaded);
             if (!traffic.now().isBefore(recordedAt.plus(RECORD_EVERY)) && loaded.hasChanged()) {
                 record(loaded);
@@ -289,6 +324,7 @@ final class HeldVolume implements LoadedVolume.Holder {
             return;
         }
         if (volume.isProvisional()) {
+            isStopping = false;
             takeBack(volume, () -> isSaved.accept(true));
             return;
         }
@@ -298,6 +334,11 @@ final class HeldVolume implements LoadedVolume.Holder {
         volume.awaitSettled(isSettled -> {
             steps--;
             recordMark();
+            if (isSettled) {
+                isStopping = false;
+            } else {
+                changed(); // Those who wait hear of the end before the holder does.
+            }
             isSaved.accept(isSettled);
         });
     }
@@ -421,8 +462,14 @@ final class HeldVolume implements LoadedVolume.Holder {
         LoadedVolume.End end = loaded == null ? null : loaded.end();
         owesMark |= end != null;
         recordMark();
-        if (end == null) {
+        if (end == null || loaded == null) {
             return;
+        }
+        boolean cutsAStop = isStopping && !loaded.isProvisional() && !loaded.isSettled();
+        if ((cutsAStop || loaded.lacksChanges()) && !tenure.hasEnded()) {
+            String why = end.cause() == Keeper.Cause.CLOSED ? "its box had to stop it at once" : end.reason();
+            volumes.lost.note(tenure.app(), why);
+            lostAtStop = isStopping ? why : null;
         }
         loaded = null;
         volumes.restsNoMore(this);

@@ -85,6 +85,9 @@ public interface Keeper {
          */
         void measured(long bytes, long memoryBytes);
 
+        /** Comes with {@link #measured}. */
+        void counted(int files);
+
         /** The last word. */
         void ended(Cause cause, String reason);
     }

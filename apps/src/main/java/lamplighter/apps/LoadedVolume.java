@@ -15,6 +15,7 @@ import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.volume.Waits;
+import lamplighter.volume.tree.Quota;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +123,11 @@ public final class LoadedVolume {
 
     private long memoryBytes;
     private OptionalLong bytes = OptionalLong.empty();
+    private int files;
     private long uncountedSaves;
+
+    /** The most changes that it has been seen to have. Its counter tells nothing once its keeper has died. */
+    private long seenChanges;
 
     private LoadedVolume(Scheduler traffic, AppVolume volume, Function<Keeper.Listener, Keeper.Volume> source) {
         this.traffic = traffic;
@@ -173,6 +178,7 @@ public final class LoadedVolume {
 
     /** Once it has nothing left to save, its keeper may still tidy the bucket. */
     void close() {
+        see(written());
         if (isOpen() && isSettled()) {
             kept.close();
         } else {
@@ -208,6 +214,12 @@ public final class LoadedVolume {
     /** What its files held when it was last measured. */
     OptionalLong bytes() {
         return bytes;
+    }
+
+    /** Whether it had used nine tenths of its bytes or of its files when it was last measured. */
+    boolean isNearlyFull(long quotaBytes) {
+        return 10 * bytes.orElse(0) >= 9 * quotaBytes
+                || 10L * files >= 9L * Quota.of(quotaBytes).files();
     }
 
     /** How many heads it has had since this was last asked. */
@@ -283,8 +295,13 @@ public final class LoadedVolume {
         if (!isSaved(changes) && (unsavedSince == null || !isAwaited())) {
             unsavedSince = traffic.now();
         }
+        see(changes);
         wanted = Math.max(wanted, changes);
         askForSave();
+    }
+
+    private void see(long changes) {
+        seenChanges = changes == Long.MAX_VALUE ? seenChanges : Math.max(seenChanges, changes);
     }
 
     private boolean isAwaited() {
@@ -293,6 +310,7 @@ public final class LoadedVolume {
 
     /** About once a second. */
     void lookForChanges() {
+        see(written());
         if (unsavedSince == null && !isProvisional && !isSaved(written())) {
             unsavedSince = traffic.now();
         }
@@ -399,6 +417,11 @@ public final class LoadedVolume {
         return !isMounted && saved >= Math.max(lastChanges, written());
     }
 
+    /** Whether a run that could act is known to have made changes that are not in the bucket. */
+    boolean lacksChanges() {
+        return !isProvisional && isSaved(0) && !isSaved(Math.max(seenChanges, lastChanges));
+    }
+
     /** Whether anything was written since it was opened. */
     boolean hasChanged() {
         return kept.saved() > 0;
@@ -479,6 +502,11 @@ public final class LoadedVolume {
         public void edited(String snapshot) {
             snapshotsOwed.remove(snapshot);
             review();
+        }
+
+        @Override
+        public void counted(int count) {
+            files = count;
         }
 
         @Override

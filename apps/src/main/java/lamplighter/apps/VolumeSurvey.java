@@ -9,11 +9,13 @@ import lamplighter.protocol.state.beat.VolumeUse;
 /** Sums up a box's open volumes at each survey of its apps, for its beat and its metrics. */
 final class VolumeSurvey {
     private final AppEvents events;
+    private final LostWrites lost;
     private final RecentCount lastMinute = new RecentCount(Duration.ofMinutes(1));
     private VolumeUse sum = VolumeUse.NONE;
     private long saves;
 
-    VolumeSurvey(AppEvents events) {
+    VolumeSurvey(AppEvents events, LostWrites lost) {
+        this.lost = lost;
         this.events = events;
     }
 
@@ -28,7 +30,7 @@ final class VolumeSurvey {
 
     VolumeUse finish(LocalTick now) {
         lastMinute.add((double) saves, now);
-        VolumeUse use = sum.saving((int) Math.round(lastMinute.at(now)));
+        VolumeUse use = sum.saving((int) Math.round(lastMinute.at(now))).losing(lost.survey());
         events.surveyedVolumes(use, saves);
         sum = VolumeUse.NONE;
         saves = 0;

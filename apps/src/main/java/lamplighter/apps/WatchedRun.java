@@ -296,6 +296,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     void stop() {
         if (state != State.ENDING) {
             end();
+            app.volume.runStops();
             run().stop();
         }
     }
@@ -432,7 +433,9 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         }
         app.volume.awaitLastSave(isSaved -> {
             if (isSaved || wasTold || exit != AppRun.Exit.CLEAN) {
-                app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
+                app.volume.onceLossIsTold(_ -> {
+                    app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
+                });
             } else { // A job is not done until its writes are saved (rule 25).
                 app.gone(why + ", but what it wrote is not known to be saved", null, false, AppRun.Exit.INTERRUPTED);
             }

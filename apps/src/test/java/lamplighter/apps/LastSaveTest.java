@@ -12,6 +12,7 @@ import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.JobResult;
+import lamplighter.protocol.state.beat.VolumeUse;
 import org.junit.jupiter.api.Test;
 
 /** A living box gives up no write (rule 28). */
@@ -132,6 +133,50 @@ class LastSaveTest {
         box.pass(15);
 
         assertThat(box.troubles()).singleElement().asString().contains("its volume has not been saved");
+    }
+
+    @Test
+    void aStopThatLosesItsWritesIsOverOnlyOnceABeatHasSaidSo() {
+        box.apps.leaseExtended("first", box.clock.now().plus(ofSeconds(100)));
+        wake(shop);
+        TestKeeper.Kept files = cannotSave();
+        var restarted = new CompletableFuture<Void>();
+        box.apps.restart(shop, () -> restarted.complete(null));
+        box.pass(1);
+
+        files.end(Keeper.Cause.FAILED);
+        for (int beat = 0; beat < 2; beat++) {
+            box.pass(2);
+            assertThat(restarted).isNotDone();
+            assertThat(box.apps.usage().volumes().lost()).singleElement().returns("shop", VolumeUse.Loss::app);
+            box.apps.leaseExtended("first", box.clock.now().plus(ofSeconds(100)));
+        }
+        box.pass(1);
+
+        assertThat(restarted).isDone();
+    }
+
+    @Test
+    void aKeepersDeathIsCalledALossOnlyIfSomethingWasUnsaved() {
+        wake(shop);
+        keeper.loaded.getLast().end(Keeper.Cause.FAILED);
+        box.pass(1);
+        wake(shop);
+        assertThat(box.apps.usage().volumes().lost()).isEmpty();
+
+        TestKeeper.Kept files = cannotSave();
+        box.pass(2);
+        files.end(Keeper.Cause.FAILED);
+        box.pass(2);
+        assertThat(box.apps.usage().volumes().lost()).hasSize(1);
+    }
+
+    @Test
+    void aVolumeAtItsLimitOfFilesIsNearlyFull() {
+        keeper.files = 95_000;
+        wake(shop);
+
+        assertThat(box.apps.usage().volumes().examples()).containsExactly("shop");
     }
 
     private CompletableFuture<String> retire() {

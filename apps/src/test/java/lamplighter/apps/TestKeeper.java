@@ -22,6 +22,7 @@ final class TestKeeper implements Keeper {
     boolean isAway;
     boolean isExpected;
     long bytes;
+    int files;
     long memoryBytes;
     long restingBytes = Long.MAX_VALUE;
 
@@ -158,6 +159,7 @@ final class TestKeeper implements Keeper {
 
         @Override
         public void measure() {
+            clock.execute(() -> listener.counted(files));
             clock.execute(() -> listener.measured(bytes, memoryBytes));
         }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.StopTimeout;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.Link;
 import lamplighter.protocol.state.link.LinkListener;
@@ -259,9 +261,10 @@ public final class Agent implements AutoCloseable {
                 : Optional.ofNullable(refused.getNow(box.unfit())).or(this::complaint);
     }
 
-    /** Hands every app over and leaves the fleet. Completes with false if that did not finish. */
+    /** Hands every app over and leaves the fleet. Completes with false if that did not finish, or lost writes to a volume. */
     public CompletableFuture<Boolean> drain() {
         leaving = true;
+        List<VolumeUse.Loss> lostBefore = lostWrites();
         Duration limit = DRAIN_ALLOWANCE.plus(timeToStop(settings.timeouts().stop()));
         var left = node.<Boolean>start(done -> box.drain(() -> done.accept(box.drainFinished())));
         // Asked only then, since an app with a timeout of its own may wake while the box awaits its turn.
@@ -270,7 +273,17 @@ public final class Agent implements AutoCloseable {
             Duration more = longest.compareTo(settings.timeouts().stop()) > 0 ? timeToStop(longest) : Duration.ZERO;
             var _ = left.completeOnTimeout(false, more.toMillis(), MILLISECONDS);
         });
-        return left.thenCompose(finished -> drainConnections().thenApply(_ -> finished));
+        return left.thenCompose(finished -> {
+            if (!finished && apps.useVolumes()) {
+                apps.halt(); // So that the log names each app whose writes are given up.
+            }
+            return drainConnections().thenApply(_ -> finished && lostBefore.containsAll(lostWrites()));
+        });
+    }
+
+    private List<VolumeUse.Loss> lostWrites() {
+        VolumeUse volumes = apps.usage().volumes();
+        return volumes == null ? List.of() : volumes.lost();
     }
 
     private Duration timeToStop(Duration stopTimeout) {

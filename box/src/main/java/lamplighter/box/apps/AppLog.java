@@ -1,5 +1,6 @@
 package lamplighter.box.apps;
 
+import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -80,6 +81,11 @@ public record AppLog(AppMetrics metrics, System.Logger.Level routine) implements
     public void volumeEnded(String app, String why) {
         metrics.volumeEnded();
         LOG.log(WARNING, () -> "app " + app + " cannot go on with its volume: " + why);
+    }
+
+    @Override
+    public void lostWrites(String app, String why) {
+        LOG.log(ERROR, () -> VolumeUse.Loss.text(app, why));
     }
 
     @Override

@@ -70,7 +70,10 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
                 case FromKeeper.Wanted wanted -> listener.wanted(wanted.changes());
                 case FromKeeper.Throttled _ -> listener.throttled();
                 case FromKeeper.Edited edited -> listener.edited(edited.snapshot());
-                case FromKeeper.Status status -> listener.measured(status.bytes(), status.memoryBytes());
+                case FromKeeper.Status status -> {
+                    listener.counted(status.files());
+                    listener.measured(status.bytes(), status.memoryBytes());
+                }
                 case FromKeeper.Ended ended -> listener.ended(causeOf(ended), ended.reason());
                 default -> {} // For the guard.
             }

@@ -78,6 +78,7 @@ public final class StatusCommand extends ReportingCommand {
                                     Words.count(volumes.nearlyFull(), "volume"),
                                     String.join(", ", volumes.examples())));
         }
+        volumes.lost().reversed().stream().limit(FAILING_SHOWN).forEach(loss -> summary.row("UNSAVED", loss.text()));
         roster.departures().reversed().stream()
                 .limit(DEPARTURES_SHOWN)
                 .forEach(gone -> summary.row(

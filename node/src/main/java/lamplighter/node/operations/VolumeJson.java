@@ -1,5 +1,6 @@
 package lamplighter.node.operations;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -43,6 +44,8 @@ public final class VolumeJson {
                 .put("stuck", use.stuck())
                 .put("nearly_full", use.nearlyFull());
         use.examples().forEach(json.putArray("nearly_full_examples")::add);
+        ArrayNode lost = json.putArray("lost_writes");
+        use.lost().forEach(loss -> lost.addObject().put("app", loss.app()).put("why", loss.why()));
         return json;
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.LossWatch;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
@@ -109,8 +110,12 @@ public final class AppMove {
                                                         limit,
                                                         "%s has not reached %s within %s, but may be on its way; see 'lamplighter apps show %s'"
                                                                 .formatted(name, plan.to(), Spans.text(limit), name),
-                                                        () -> new AppMove(session, changes, true, true)
-                                                                .move(app, placed, plan.to()))
+                                                        () -> LossWatch.over(
+                                                                session,
+                                                                placed.box(),
+                                                                name,
+                                                                () -> new AppMove(session, changes, true, true)
+                                                                        .move(app, placed, plan.to())))
                                                 .thenApply(slot -> new Result(slot, plan.from(), plan.to()))))));
     }
 

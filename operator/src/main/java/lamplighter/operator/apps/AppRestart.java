@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.operator.LossWatch;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
@@ -46,13 +47,17 @@ public final class AppRestart {
                                         .thenCompose(placed -> session.within(
                                                         limit,
                                                         late,
-                                                        () -> restart(
-                                                                session.context(),
-                                                                changes,
-                                                                orderFor(context, app, placed, command),
-                                                                app.ref(),
-                                                                stay,
-                                                                limit))
+                                                        () -> LossWatch.over(
+                                                                session,
+                                                                placed.box(),
+                                                                name,
+                                                                () -> restart(
+                                                                        session.context(),
+                                                                        changes,
+                                                                        orderFor(context, app, placed, command),
+                                                                        app.ref(),
+                                                                        stay,
+                                                                        limit)))
                                                 .thenApply(_ -> Strings.nullToEmpty(placed.box()))))));
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import lamplighter.operator.Beats;
+import lamplighter.operator.LossWatch;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
@@ -69,6 +70,9 @@ public final class Draining {
     /** What one of the boxes says that a slot waits for, by the last look at its beat. */
     private @Nullable String awaited;
 
+    /** Whether one of them could not save a volume, by that look. */
+    private boolean awaitsSave;
+
     private LocalTick lookedAt;
 
     private Draining(Session session, String command, DrainTarget target, Progress progress) {
@@ -92,11 +96,17 @@ public final class Draining {
             var draining = new Draining(session, "drain", target, progress);
             var checks = new DrainChecks(session, draining.target);
             return checks.checkKnown()
-                    .thenCompose(meanwhile -> (force
-                                    ? Futures.done()
-                                    : checks.checkRoom(session.rosters().roster(), progress))
-                            .thenCompose(_ -> draining.mark(meanwhile)))
-                    .thenCompose(_ -> draining.awaitEmpty(limit));
+                    .thenCompose(meanwhile -> LossWatch.over(
+                            session,
+                            target.members(session.rosters().roster()).stream()
+                                    .map(Member::box)
+                                    .toList(),
+                            _ -> true,
+                            () -> (force
+                                            ? Futures.done()
+                                            : checks.checkRoom(session.rosters().roster(), progress))
+                                    .thenCompose(_ -> draining.mark(meanwhile))
+                                    .thenCompose(_ -> draining.awaitEmpty(limit))));
         });
     }
 
@@ -250,14 +260,16 @@ public final class Draining {
         boolean noneFit = !target.members(roster).isEmpty()
                 && boxes.stream().noneMatch(box -> DrainChecks.isUnconfirmed(roster, box))
                 && Fitness.of(roster, _ -> false).fit().isEmpty();
-        String remedy = awaited != null
-                ? "its apps serve on, waiting for " + awaited
-                : noneFit
-                        ? "no other box is fit to take them; see 'lamplighter boxes'. A clean restart ends a box's probation"
-                        : !left.isEmpty() && left.stream().allMatch(slot -> isOurs(roster.heir(slot)))
-                                ? "no other box has had room to start them yet, and they move once one has; see 'lamplighter status'"
-                                : "see 'lamplighter status'. 'lamplighter evict %s' does not need its help"
-                                        .formatted(boxes.size() == 1 ? String.join("", boxes) : "BOX");
+        String remedy = awaitsSave
+                ? "a volume's last writes are not saved yet, and an eviction would lose them; see 'lamplighter status'"
+                : awaited != null
+                        ? "its apps serve on, waiting for " + awaited
+                        : noneFit
+                                ? "no other box is fit to take them; see 'lamplighter boxes'. A clean restart ends a box's probation"
+                                : !left.isEmpty() && left.stream().allMatch(slot -> isOurs(roster.heir(slot)))
+                                        ? "no other box has had room to start them yet, and they move once one has; see 'lamplighter status'"
+                                        : "see 'lamplighter status'. 'lamplighter evict %s' does not need its help"
+                                                .formatted(boxes.size() == 1 ? String.join("", boxes) : "BOX");
         return "%s marked as drained, but the hostnames have not all moved after %s; %s"
                 .formatted(target.is(), Spans.text(limit), remedy);
     }
@@ -292,16 +304,22 @@ public final class Draining {
         }
         lookedAt = session.context().now();
         var waits = new TreeMap<Integer, String>();
+        var isStuck = new AtomicBoolean();
         return session.each(
                         target.members(roster),
-                        member -> new Beats(session)
-                                .read(member.box())
-                                .thenAccept(stored -> stored.map(Beats.Stored::beat)
-                                        .map(beat -> beat.load().readiness())
-                                        .ifPresent(readiness -> readiness
-                                                .waiting()
-                                                .forEach(slot -> waits.put(slot.slot(), slot.awaits())))))
-                .thenRun(() -> awaited = waits.values().stream().findFirst().orElse(null));
+                        member -> new Beats(session).read(member.box()).thenAccept(stored -> {
+                            var load = stored.map(found -> found.beat().load());
+                            load.map(said -> said.readiness())
+                                    .ifPresent(readiness ->
+                                            readiness.waiting().forEach(slot -> waits.put(slot.slot(), slot.awaits())));
+                            load.map(said -> said.usage().volumes())
+                                    .filter(volumes -> volumes.stuck() > 0)
+                                    .ifPresent(_ -> isStuck.set(true));
+                        }))
+                .thenRun(() -> {
+                    awaited = waits.values().stream().findFirst().orElse(null);
+                    awaitsSave = isStuck.get();
+                });
     }
 
     private CompletableFuture<Void> dropMoved(Roster roster) {

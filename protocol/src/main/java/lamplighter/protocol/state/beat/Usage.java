@@ -30,7 +30,7 @@ public record Usage(
     }
 
     public Usage with(VolumeUse use) {
-        return new Usage(limits, slots, refused, use.open() == 0 ? null : use);
+        return new Usage(limits, slots, refused, use.open() == 0 && use.lost().isEmpty() ? null : use);
     }
 
     /** @param apps all that are awake or wait to be, listed in the beat or not */

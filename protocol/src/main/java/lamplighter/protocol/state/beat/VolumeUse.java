@@ -1,28 +1,60 @@
 package lamplighter.protocol.state.beat;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The volumes that a box, or a fleet, has open. It is only for reports.
  *
- * @param stuck those for whose save a reply has waited long
- * @param nearlyFull those that have used nine tenths of their quota
+ * @param stuck those whose save is overdue
+ * @param nearlyFull those that have used nine tenths of their quota of bytes or of files
  * @param examples the apps of a few of those
+ * @param lost the latest few times that writes had to be given up, within about an hour
  */
-public record VolumeUse(int open, long bytes, int savesPerMinute, int stuck, int nearlyFull, List<String> examples) {
+public record VolumeUse(
+        int open,
+        long bytes,
+        int savesPerMinute,
+        int stuck,
+        int nearlyFull,
+        List<String> examples,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<Loss> lost) {
     public static final VolumeUse NONE = new VolumeUse(0, 0, 0, 0, 0, List.of());
 
     private static final int MOST_EXAMPLES = 5;
 
-    public static VolumeUse of(String app, long bytes, long quotaBytes, boolean isStuck) {
-        boolean isNearlyFull = 10 * bytes >= 9 * quotaBytes;
+    /** @param at a reading of its box's own clock, which only tells one loss from another */
+    public record Loss(String app, String why, long at) {
+        public String text() {
+            return text(app, why);
+        }
+
+        public static String text(String app, String why) {
+            return "what app %s wrote after its volume's last save is lost: %s".formatted(app, why);
+        }
+    }
+
+    /** With no loss. */
+    public VolumeUse(int open, long bytes, int savesPerMinute, int stuck, int nearlyFull, List<String> examples) {
+        this(open, bytes, savesPerMinute, stuck, nearlyFull, examples, List.of());
+    }
+
+    public static VolumeUse of(String app, long bytes, boolean isNearlyFull, boolean isStuck) {
         return new VolumeUse(
                 1, bytes, 0, isStuck ? 1 : 0, isNearlyFull ? 1 : 0, isNearlyFull ? List.of(app) : List.of());
     }
 
     public VolumeUse saving(int perMinute) {
-        return new VolumeUse(open, bytes, perMinute, stuck, nearlyFull, examples);
+        return new VolumeUse(open, bytes, perMinute, stuck, nearlyFull, examples, lost);
+    }
+
+    public VolumeUse losing(List<Loss> losses) {
+        return new VolumeUse(open, bytes, savesPerMinute, stuck, nearlyFull, examples, losses);
     }
 
     public VolumeUse plus(VolumeUse other) {
@@ -34,6 +66,7 @@ public record VolumeUse(int open, long bytes, int savesPerMinute, int stuck, int
                 nearlyFull + other.nearlyFull,
                 Stream.concat(examples.stream(), other.examples.stream())
                         .limit(MOST_EXAMPLES)
-                        .toList());
+                        .toList(),
+                Stream.concat(lost.stream(), other.lost.stream()).toList());
     }
 }

@@ -1,0 +1,76 @@
+package lamplighter.simulator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Set;
+import lamplighter.protocol.state.beat.VolumeUse;
+import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.Answer;
+import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.fleet.Command;
+import lamplighter.simulator.fleet.DefinitionCommand;
+import lamplighter.simulator.fleet.FleetSpec;
+import lamplighter.simulator.fleet.RunFiles;
+import lamplighter.simulator.fleet.SimulatedFleet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An app shares its slot, and has a write that its box cannot save. */
+class LateSaveTest extends Incident {
+    private static final String NEIGHBOUR = SimulatedFleet.hostname(1);
+
+    private BoxMachine box;
+
+    @BeforeEach
+    void write() {
+        build(FleetSpec.of(3, 1, 2, 1, Settings.DEFAULT, Set.of()));
+        fleet.keepVolumes();
+        fleet.open();
+        runFor(30);
+        complete(fleet.operator()
+                .change(new DefinitionCommand(
+                        DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("volume", "/data", RunFiles.WRITES, "asked"))));
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+        box = owner();
+        box.uplink().delayRequests("put volumes/", seconds(60), seconds(50));
+        var _ = send(true);
+        runFor(1);
+    }
+
+    @Test
+    void aDrainWaitsForTheSaveWhileTheNeighbourServes() {
+        Command drain = fleet.operator().drain(box.name());
+        runFor(35);
+
+        assertThat(await(send(NEIGHBOUR, false))).isInstanceOf(Answer.Served.class);
+        assertThat(owner()).isSameAs(box);
+        runUntil(drain::isOver);
+        assertThat(drain.succeeded()).isTrue();
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void aDrainFailsIfTheWriteIsLost() {
+        failsOnceTheKeeperDies(fleet.operator().drain(box.name()));
+    }
+
+    @Test
+    void soDoesARestart() {
+        failsOnceTheKeeperDies(fleet.operator().restartApp(SHOP));
+    }
+
+    @Test
+    void soDoesAMove() {
+        failsOnceTheKeeperDies(fleet.operator().moveApp(SHOP, null));
+    }
+
+    private void failsOnceTheKeeperDies(Command command) {
+        runFor(25);
+        box.agent().keeper().crash();
+        runUntil(command::isOver);
+
+        assertThat(command.wasRefusedWith("last save is lost")).isTrue();
+        assertThat(status().volumes().lost()).extracting(VolumeUse.Loss::app).containsExactly(SHOP);
+    }
+}
