@@ -73,6 +73,8 @@ public final class BoxCommand implements Callable<Integer> {
         if (predecessor == null) {
             options.checkFreezer();
             guard.startGuard();
+        } else {
+            options.checkKernelForVolumes();
         }
         runner.ifPresent(_ -> Secrets.hide());
         Identity identity = predecessor == null

@@ -18,6 +18,7 @@ import lamplighter.apps.AppGuard;
 import lamplighter.box.apps.TrafficThread;
 import lamplighter.box.cloud.CloudOptions;
 import lamplighter.box.usage.UsageMeter;
+import lamplighter.keeper.fuse.StalePages;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.ClockSkewOption;
 import lamplighter.node.Durations;
@@ -30,6 +31,7 @@ import lamplighter.node.secrets.SecretKeyOption;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.runner.guard.RunnerSettings;
 import lamplighter.runner.meter.LinuxMachine;
+import lamplighter.runner.volumes.KeeperLink;
 import lamplighter.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -186,6 +188,17 @@ final class BoxOptions {
                     command.commandLine(),
                     "This box is in a cgroup of v1's freezer. If that pauses it, as 'docker pause' does, its apps outlast its lease."
                             + " Run it outside that cgroup, or on a machine with only cgroup v2. If it is never paused, add --allow-v1-freezer");
+        }
+    }
+
+    /** For an upgrade of a box that has kept volumes. Its next keeper would refuse them on such a kernel, and their apps would go dark. */
+    void checkKernelForVolumes() throws InterruptedException {
+        try {
+            if (Files.exists(data.resolve(KeeperLink.CACHE)) && StalePages.areShown()) {
+                throw new IllegalStateException("this box has kept volumes, and " + StalePages.COMPLAINT);
+            }
+        } catch (IOException _) {
+            // It cannot mount a volume, so it serves none.
         }
     }
 

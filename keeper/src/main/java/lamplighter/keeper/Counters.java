@@ -47,7 +47,9 @@ public final class Counters {
     private static final long WAITED = 56;
 
     private static final long MOVED = 64;
-    private static final int BYTES = 72;
+    private static final long NEXT_WRITE_BACK = 72;
+    private static final long WRITTEN_BACK = 80;
+    private static final int BYTES = 88;
     private static final int FUTEX_OWNER_DIED = 0x4000_0000;
 
     /** They let nothing pass. */
@@ -112,12 +114,33 @@ public final class Counters {
                 (long) LONG.getVolatile(memory, MOVED));
     }
 
+    /**
+     * The write-back of mapped stores that output in hand must wait for, or 0 if it need wait for none. Read it before {@link #written}, which
+     * shows the stores only once that write-back has ended.
+     */
+    public long nextWriteBack() {
+        return memory.byteSize() < BYTES ? 0 : (long) LONG.getVolatile(memory, NEXT_WRITE_BACK);
+    }
+
+    /** The last write-back that has ended. */
+    public long writtenBack() {
+        return memory.byteSize() < BYTES ? 0 : (long) LONG.getVolatile(memory, WRITTEN_BACK);
+    }
+
     private boolean hasOwnerDied() {
         return ((int) INT.getVolatile(memory, OWNER) & FUTEX_OWNER_DIED) != 0;
     }
 
     void setWritten(long written) {
         LONG.setVolatile(memory, WRITTEN, written);
+    }
+
+    void setNextWriteBack(long number) {
+        LONG.setVolatile(memory, NEXT_WRITE_BACK, number);
+    }
+
+    void setWrittenBack(long number) {
+        LONG.setVolatile(memory, WRITTEN_BACK, number);
     }
 
     void setSaved(long saved) {

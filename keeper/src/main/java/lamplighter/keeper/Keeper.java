@@ -13,6 +13,7 @@ import lamplighter.node.BootClock;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.volume.VolumeId;
 import lamplighter.volume.VolumeStore;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each order to its volume's thread, so that no volume's work or trouble holds up another's orders. */
 public final class Keeper {
@@ -26,6 +27,7 @@ public final class Keeper {
     private final Allowance.Pools memory;
     private final Consumer<FromKeeper> out;
     private final Map<Integer, KeptVolume> volumes = new ConcurrentHashMap<>();
+    private volatile @Nullable String refusal;
     private volatile LocalTick leaseEnd = LocalTick.LONG_AGO;
 
     /** @param out called on many threads, and must not block */
@@ -34,6 +36,11 @@ public final class Keeper {
         this.buckets = buckets;
         this.cache = cache;
         this.out = out;
+    }
+
+    /** Every load fails with that reason. Call it before the first order. */
+    void refuseVolumes(String reason) {
+        refusal = reason;
     }
 
     /** From one thread at a time. */
@@ -67,6 +74,9 @@ public final class Keeper {
         }
         Loop loop = null;
         try {
+            if (refusal != null) {
+                throw new IOException(refusal);
+            }
             if (volumes.size() >= MOST_VOLUMES) {
                 throw new IOException("the keeper has " + MOST_VOLUMES + " volumes already");
             }

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import lamplighter.keeper.bucket.BucketClient;
 import lamplighter.keeper.cache.DiskCache;
 import lamplighter.keeper.cache.Eraser;
+import lamplighter.keeper.fuse.StalePages;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.node.BucketOptions;
 import lamplighter.node.HeapKeeper;
@@ -46,7 +47,7 @@ public final class KeeperCommand implements Callable<Integer> {
     private LogOptions log;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         for (String signal : List.of("TERM", "INT", "HUP", "USR2")) {
             Signals.handle(signal, () -> {});
         }
@@ -59,6 +60,11 @@ public final class KeeperCommand implements Callable<Integer> {
         try (var client = new BucketClient(bucket.config(), events)) {
             DiskCache objects = openCache();
             var keeper = new Keeper(client, objects, Runtime.getRuntime().maxMemory(), pipe::send);
+            // If the probe fails, this keeper ends, and the next one tries again.
+            if (StalePages.areShown()) {
+                LOG.log(Level.WARNING, "this box takes no volumes: " + StalePages.COMPLAINT);
+                keeper.refuseVolumes(StalePages.COMPLAINT);
+            }
             pipe.open(ToKeeper.class, keeper::obey);
             Thread.ofPlatform().daemon().name("rehearsal").start(() -> rehearse(client, objects));
             var erasing = new Loop("eraser");

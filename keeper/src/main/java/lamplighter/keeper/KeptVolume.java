@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import lamplighter.keeper.FromKeeper.Cause;
 import lamplighter.keeper.cache.Shelf;
 import lamplighter.keeper.fuse.Delays;
+import lamplighter.keeper.fuse.Mappings;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.packets.PacketGate;
 import lamplighter.protocol.kernel.Format;
@@ -55,6 +56,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private final Consumer<FromKeeper> out;
     private final int handle;
     private @Nullable Counters counters;
+    private @Nullable WriteBacks writeBacks;
     private @Nullable WaitClock waits;
     private Loader.@Nullable Loaded loaded;
     private @Nullable Saver saver;
@@ -108,6 +110,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             try {
                 counters = Counters.create(Path.of(load.counters()));
                 waits = new WaitClock(counters, loop);
+                writeBacks = new WriteBacks(counters, loop);
                 loader.read(new Mark(load.floor()));
             } catch (IOException e) {
                 end(Cause.FAILED, "its counters cannot be made: " + e);
@@ -132,15 +135,24 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             switch (order) {
                 case ToKeeper.Open open -> loader.open(open);
                 case ToKeeper.Mount mount -> mount(mount);
-                case ToKeeper.Save save -> saveForOutput(save.changes());
+                case ToKeeper.Save save ->
+                    requireNonNull(writeBacks).beforeOutput(unlessEnded(() -> saveForOutput(save.changes())));
                 case ToKeeper.Hold hold -> setHeld(hold.isHeld());
-                case ToKeeper.Edit edit -> edit(edit.edit());
+                case ToKeeper.Edit edit -> requireNonNull(writeBacks).beforeSave(unlessEnded(() -> edit(edit.edit())));
                 case ToKeeper.Unmount _ -> unmount();
                 case ToKeeper.Close _ -> close();
                 case ToKeeper.Abandon _ -> end(Cause.ABANDONED, "as ordered");
                 case ToKeeper.Ask _ -> tell(status());
             }
         });
+    }
+
+    private Runnable unlessEnded(Runnable task) {
+        return () -> {
+            if (!hasEnded) {
+                task.run();
+            }
+        };
     }
 
     @Override
@@ -182,7 +194,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     private void startSaver(Volume volume, Loader.Loaded tree) {
         unattended = null;
-        saver = new Saver(volume, tree, loop, this::saved);
+        saver = new Saver(volume, tree, loop, requireNonNull(writeBacks), this::saved);
         saver.start(this::end);
         if (counters != null) {
             counters.setSaved(0);
@@ -239,7 +251,11 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         Optional.ofNullable(gate).ifPresent(PacketGate::close);
         Progress progress = requireNonNull(loaded).index().tree().progress();
         gate = new PacketGate(
-                network, loop, progress::written, changes -> tell(new FromKeeper.Wanted(handle, changes)));
+                network,
+                loop,
+                progress::written,
+                requireNonNull(writeBacks),
+                changes -> tell(new FromKeeper.Wanted(handle, changes)));
         tellGate();
     }
 
@@ -250,7 +266,13 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     }
 
     @Override
-    public void mounted() {
+    public void failed(String reason) {
+        end(Cause.FAILED, reason);
+    }
+
+    @Override
+    public void mounted(Mappings mappings) {
+        requireNonNull(writeBacks).mounted(mappings);
         if (saver != null) {
             saver.wake();
         }
@@ -287,6 +309,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             awaited = 0;
             loaded.index().tree().forgetAll();
             changed();
+            requireNonNull(writeBacks).unmounted();
             Optional.ofNullable(gate).ifPresent(PacketGate::unmounted);
         }
     }
@@ -363,6 +386,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     public void changed() {
         if (loaded != null && counters != null) {
             counters.setWritten(loaded.index().tree().progress().written());
+            requireNonNull(writeBacks).changed();
             if (saver != null) {
                 saver.changed();
             }
@@ -377,8 +401,12 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         }
         Tree tree = loaded.index().tree();
         account(tree);
-        return allowance.transit().mayGrow()
+        boolean hasRoom = allowance.transit().mayGrow()
                 && (saver != null ? saver.hasRoom() : tree.unsentBytes() < MOST_UNOPENED_BYTES && !tree.isCrowded());
+        if (!hasRoom && saver != null && saver.volume().unsentBytes() == 0) {
+            requireNonNull(writeBacks).letSavesGo();
+        }
+        return hasRoom;
     }
 
     private void account(Tree tree) {

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import lamplighter.keeper.fuse.Backing;
 import lamplighter.keeper.fuse.Delays;
+import lamplighter.keeper.fuse.Mappings;
 import lamplighter.keeper.fuse.Session;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.volume.ObjectId;
@@ -30,7 +31,9 @@ final class Mounting implements Backing {
         /** Holds the packets of that network namespace, in place of any earlier run's. */
         void gate(String network) throws IOException;
 
-        void mounted();
+        void mounted(Mappings mappings);
+
+        void failed(String reason);
 
         void refuse(String reason);
 
@@ -116,7 +119,7 @@ final class Mounting implements Backing {
                 }
                 session = new Session(
                         Path.of(order.namespace()), Path.of(order.path()), order.ids(), loop, tree, this, waits);
-                host.mounted();
+                host.mounted(session.mappings());
             }
         } catch (Refusal refusal) {
             host.refuse(
@@ -160,6 +163,11 @@ final class Mounting implements Backing {
     @Override
     public boolean hasRoom() {
         return host.hasRoom();
+    }
+
+    @Override
+    public void failed(String reason) {
+        host.failed(reason);
     }
 
     @Override

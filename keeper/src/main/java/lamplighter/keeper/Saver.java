@@ -33,6 +33,7 @@ final class Saver implements Contents, ObjectSink {
     private final VolumeObjects objects;
     private final HotObjects hot;
     private final Scheduler scheduler;
+    private final WriteBacks writeBacks;
     private final Runnable saved;
     private Rewrite.Effort effort = Rewrite.Effort.PATIENT;
     private long wanted;
@@ -46,7 +47,8 @@ final class Saver implements Contents, ObjectSink {
     private boolean isUpkeepPlanned;
 
     /** @param saved told after each save */
-    Saver(Volume volume, Loader.Loaded loaded, Scheduler scheduler, Runnable saved) {
+    Saver(Volume volume, Loader.Loaded loaded, Scheduler scheduler, WriteBacks writeBacks, Runnable saved) {
+        this.writeBacks = writeBacks;
         this.volume = volume;
         this.scheduler = scheduler;
         this.saved = saved;
@@ -108,7 +110,7 @@ final class Saver implements Contents, ObjectSink {
             isUpkeepPlanned = true;
             scheduler.after(UNASKED_AFTER, () -> {
                 isUpkeepPlanned = false;
-                save(changes());
+                writeBacks.beforeSave(() -> save(changes()));
                 clean();
             });
         }

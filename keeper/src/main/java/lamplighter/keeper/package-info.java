@@ -15,7 +15,7 @@
  * Load       Loaded                   Reads the head and the index, and fetches what is hot. It writes nothing, so a standby may.
  * Open       Opened                   Shuts out earlier owners. Send it right after Load, and the two overlap.
  * Mount      Mounted or NotMounted    Fills new folders from the image, and mounts the volume in a run's namespace.
- * Save       Saved                    Saves at least that many changes. All who ask meanwhile share the next put.
+ * Save       Saved                    Writes mapped stores back, and saves at least that many changes. All who ask meanwhile share the next put.
  * Hold                                Begins or ends a hold, in which the volume may be opened, but is neither saved nor edited.
  * Edit       Edited, or Ended         Takes a snapshot; or closes the volume, and puts another version in its place.
  * Unmount    Unmounted, then Saved    Fails all calls on the mount, and saves. The volume stays open, and is cleaned.
@@ -35,7 +35,8 @@
  * <ul>
  *   <li><b>Record marks.</b> Record the mark of the first {@code Opened} before the app runs, and the last one at each sleep, and pass
  *       the latest as the floor. Otherwise a volume whose head is lost would start empty.
- *   <li><b>Hold output.</b> Map the volume's {@link lamplighter.keeper.Counters}. Once a reply is in hand, read {@code written}. If {@code
+ *   <li><b>Hold output.</b> Map the volume's {@link lamplighter.keeper.Counters}. Once a reply is in hand, read {@code nextWriteBack}. If that is not zero, send
+ *       {@code Save} and wait until {@code writtenBack} has reached it. Then read {@code written}. If {@code
  *       saved} is lower, send {@code Save} and wait for a {@code Saved} that covers it. Then check the lease. The keeper holds packets
  *       itself, and says {@code Wanted} when they need a {@code Save}. If it dies, its counters let nothing pass: end its runs.
  *   <li><b>Seal off early runs.</b> Hold the volume until the run is adopted, and abandon it if the run is lost. Its mount works, but

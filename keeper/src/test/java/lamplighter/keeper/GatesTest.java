@@ -163,12 +163,13 @@ class GatesTest extends WithMachine {
     }
 
     @Test
-    void aVolumeIsSavedWhenItsNamespaceGoes() throws IOException {
+    void aVolumeIsSavedThoughItsNamespaceHasGone() throws IOException {
         TestVolume volume = machine.open("shop");
         volume.sandbox = machine.newSandbox();
         volume.mount().run("echo x >a");
 
         volume.sandbox.close();
+        volume.send(new ToKeeper.Unmount(volume.handle));
 
         long changes = volume.next(FromKeeper.Unmounted.class).changes();
         assertThat(changes).isEqualTo(volume.counters().written());

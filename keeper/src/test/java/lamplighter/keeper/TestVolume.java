@@ -126,6 +126,11 @@ final class TestVolume {
 
     /** Waits as a reply would. */
     void gate() {
+        long writeBack = counters().nextWriteBack();
+        if (writeBack > 0) {
+            send(new ToKeeper.Save(handle, 0));
+            next(FromKeeper.Saved.class, _ -> counters().writtenBack() >= writeBack);
+        }
         awaitSaved(counters().written());
     }
 

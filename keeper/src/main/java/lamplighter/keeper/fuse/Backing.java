@@ -23,6 +23,9 @@ public interface Backing {
     /** While this is false, the app's calls wait in the kernel, where they take none of the keeper's memory. */
     boolean hasRoom();
 
+    /** Stores into a mapping are lost, and no call can tell the app so. It must be stopped, and nothing more confirmed. */
+    void failed(String reason);
+
     /** The kernel has ended the mount, because its last user has gone. */
     void unmounted();
 }

@@ -44,12 +44,17 @@ final class Opens {
     private final Map<RegularFile, Mappable> mappable = new HashMap<>();
 
     private final Map<RegularFile, Cached> cachedOpens = new HashMap<>();
+    private final Mappings mappings;
     private int shields;
+    private int count;
 
     private static final class Mappable {
         final RangeSet<Long> shielded = TreeRangeSet.create();
         long lastEnd;
         int opens;
+
+        /** Whether one of them was unlike SQLite's, which maps nothing for writing but its {@code -shm}. */
+        boolean hasOtherOpens;
     }
 
     /** The cached opens of one file. */
@@ -62,18 +67,36 @@ final class Opens {
         }
     }
 
+    Opens(Mappings mappings) {
+        this.mappings = mappings;
+    }
+
+    /** For the keeper's own open, which reads nothing, and must not change how an app's are treated. */
+    void openToSync(ByteBuffer out) {
+        count++;
+        out.putLong(DIRECT_IO).putInt(KEEP_CACHE | DIRECT_IO).putInt(0);
+    }
+
     /** Appends {@code fuse_open_out}. Its handle says how the file was opened, and the kernel repeats that in each write and at the release. */
     void open(RegularFile file, int flags, ByteBuffer out) {
+        count++;
         int handle = handleFor(file, flags);
         if (handle != DIRECT_IO) {
             cachedOpens.computeIfAbsent(file, _ -> new Cached()).opens[handle]++;
         }
         if ((flags & O_ACCMODE) == O_RDWR) {
-            mappable.computeIfAbsent(file, _ -> new Mappable()).opens++;
+            Mappable its = mappable.computeIfAbsent(file, _ -> new Mappable());
+            its.opens++;
+            its.hasOtherOpens |= (flags & SystemCall.O_NOFOLLOW) == 0;
         }
         out.putLong(handle)
                 .putInt(handle == DIRECT_IO ? KEEP_CACHE | DIRECT_IO : KEEP_CACHE)
                 .putInt(0);
+    }
+
+    /** How many opens have yet to be released. */
+    int count() {
+        return count;
     }
 
     private int handleFor(RegularFile file, int flags) {
@@ -93,6 +116,7 @@ final class Opens {
     }
 
     void release(RegularFile file, long handle, int flags) {
+        count--;
         Cached cached = cachedOpens.get(file);
         if (handle != DIRECT_IO && cached != null) {
             cached.opens[(int) handle]--;
@@ -104,6 +128,7 @@ final class Opens {
         if ((flags & O_ACCMODE) == O_RDWR && its != null && --its.opens == 0) {
             clear(its);
             mappable.remove(file);
+            mappings.remove(file);
         }
     }
 
@@ -122,8 +147,24 @@ final class Opens {
         }
     }
 
+    /** The kernel reads these bytes into its cache, perhaps for a mapping. */
+    void readIntoCache(RegularFile file, long from, long to) {
+        cached(file, from, to);
+        Mappable its = mappable.get(file);
+        if (its != null && (its.hasOtherOpens || !file.isOfSqlite())) {
+            mappings.add(file);
+        }
+    }
+
+    /** A mapping has stored into the file, however that was opened. */
+    void storedInto(RegularFile file) {
+        if (mappable.containsKey(file)) {
+            mappings.add(file);
+        }
+    }
+
     /** The kernel's cache is given these bytes as they are now. */
-    void cached(RegularFile file, long from, long to) {
+    private void cached(RegularFile file, long from, long to) {
         Mappable its = mappable.get(file);
         if (its != null) {
             change(its, () -> its.shielded.remove(Range.closedOpen(from, to)));

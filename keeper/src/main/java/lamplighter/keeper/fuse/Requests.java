@@ -9,10 +9,14 @@ import static lamplighter.volume.tree.Errno.EOPNOTSUPP;
 
 import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BiPredicate;
+import lamplighter.keeper.loop.Buffer;
 import lamplighter.volume.tree.Attributes;
 import lamplighter.volume.tree.Folder;
 import lamplighter.volume.tree.Inode;
 import lamplighter.volume.tree.Owner;
+import lamplighter.volume.tree.Piece;
 import lamplighter.volume.tree.Refusal;
 import lamplighter.volume.tree.RegularFile;
 import lamplighter.volume.tree.Symlink;
@@ -24,7 +28,10 @@ final class Requests {
     static final int BODY = 40;
 
     static final int FORGET = 2;
+    static final int OPEN = 14;
     static final int READ = 15;
+    static final int WRITE = 16;
+    static final int RELEASE = 18;
     static final int INTERRUPT = 36;
     static final int BATCH_FORGET = 42;
 
@@ -39,10 +46,7 @@ final class Requests {
     private static final int RMDIR = 11;
     private static final int RENAME = 12;
     private static final int LINK = 13;
-    private static final int OPEN = 14;
-    private static final int WRITE = 16;
     private static final int STATFS = 17;
-    private static final int RELEASE = 18;
     private static final int FSYNC = 20;
     private static final int INIT = 26;
     private static final int READDIR = 28;
@@ -76,12 +80,21 @@ final class Requests {
     /** Times are nanoseconds in 64 bits, which reach from 1678 to 2262. Others are clamped, as a disk's are. */
     private static final long MOST_SECONDS = Long.MAX_VALUE / Replies.NANOS - 1;
 
+    /** Enough for a table of locks. Longer runs of pages have almost always changed. */
+    private static final int MOST_COMPARED_BYTES = 64 << 10;
+
     private final Tree tree;
     private final Ids ids;
     private final Replies replies;
-    private final Opens opens = new Opens();
+    private final Mappings mappings;
+    private final Opens opens;
+    private final BiPredicate<List<Piece>, ByteBuffer> fillFromCache;
 
-    Requests(Tree tree, Ids ids) {
+    /** @param fillFromCache false if it could not fill them all */
+    Requests(Tree tree, Ids ids, Mappings mappings, BiPredicate<List<Piece>, ByteBuffer> fillFromCache) {
+        this.mappings = mappings;
+        this.fillFromCache = fillFromCache;
+        opens = new Opens(mappings);
         this.tree = tree;
         this.ids = ids;
         replies = new Replies(tree, ids);
@@ -93,6 +106,10 @@ final class Requests {
 
     static long unique(ByteBuffer in) {
         return in.getLong(8);
+    }
+
+    int openFiles() {
+        return opens.count();
     }
 
     void forget(ByteBuffer in) {
@@ -144,14 +161,22 @@ final class Requests {
             case UNLINK, RMDIR -> tree.unlink(folder(in), text(in, BODY), operation(in) == RMDIR);
             case RENAME -> rename(in, BODY + 8, 0);
             case RENAME2 -> rename(in, BODY + 16, in.getInt(BODY + 8));
-            case OPEN -> opens.open(file(in), in.getInt(BODY), out);
+            case OPEN -> {
+                if (isKeepersOwn(in)) {
+                    opens.openToSync(out);
+                } else {
+                    opens.open(file(in), in.getInt(BODY), out);
+                }
+            }
             case RELEASE -> opens.release(file(in), in.getLong(BODY), in.getInt(BODY + 8));
             case WRITE -> out.putInt(write(in)).putInt(0);
             case FALLOCATE -> allocate(file(in), in.getLong(BODY + 8), in.getLong(BODY + 16), in.getInt(BODY + 24));
             case FSYNC, FSYNCDIR -> {
                 // Without lazy files a sync changes nothing, and after this refusal the kernel sends no more.
                 Refusal.when(!tree.progress().hasLazyFiles(), ENOSYS);
-                tree.progress().sync();
+                if (!isKeepersOwn(in)) {
+                    tree.progress().sync();
+                }
             }
             case STATFS -> replies.statistics(out);
             case READDIR, READDIRPLUS -> {
@@ -163,6 +188,14 @@ final class Requests {
             // Nor is it told where holes are, since it would not first write back what a mapping has stored in them.
             default -> throw new Refusal(ENOSYS);
         }
+        switch (operation(in)) {
+            case LINK, UNLINK, RENAME, RENAME2 -> mappings.namesChanged();
+            default -> {}
+        }
+    }
+
+    private boolean isKeepersOwn(ByteBuffer in) {
+        return mappings.isSyncer(in.getInt(32));
     }
 
     private void opened(ByteBuffer in, ByteBuffer out, RegularFile file) {
@@ -175,10 +208,13 @@ final class Requests {
         long offset = in.getLong(BODY + 8);
         int size = in.getInt(BODY + 16);
         if (isMapped(in)) {
+            opens.storedInto(file);
             for (Range<Long> part : opens.unshielded(file, offset, offset + size)) {
                 long from = part.lowerEndpoint();
                 ByteBuffer bytes = in.slice(BODY + 40 + (int) (from - offset), (int) (part.upperEndpoint() - from));
-                tree.data().write(file, from, bytes, true);
+                if (!isUnchanged(file, from, bytes)) {
+                    tree.data().write(file, from, bytes, true);
+                }
             }
             return size;
         }
@@ -196,11 +232,25 @@ final class Requests {
         return size;
     }
 
+    /** A reader of LMDB stores into its table of locks, and then puts back what was there. That must not cost its reply a save. */
+    private boolean isUnchanged(RegularFile file, long offset, ByteBuffer bytes) {
+        if (bytes.remaining() > MOST_COMPARED_BYTES) {
+            return false;
+        }
+        try (var buffer = Buffer.borrow()) {
+            ByteBuffer present = buffer.bytes().limit(bytes.remaining());
+            List<Piece> pieces = tree.data().read(file, offset, present);
+            boolean isFilled = fillFromCache.test(pieces, present);
+            pieces.forEach(tree.data()::release);
+            return isFilled && present.equals(bytes);
+        }
+    }
+
     /** The file of a read that is being answered. Only a direct read names a lock's owner. */
     RegularFile fileToRead(ByteBuffer in) throws Refusal {
         RegularFile file = file(in);
         if ((in.getInt(BODY + 20) & READ_LOCKOWNER) == 0) {
-            opens.cached(file, in.getLong(BODY + 8), in.getLong(BODY + 8) + in.getInt(BODY + 16));
+            opens.readIntoCache(file, in.getLong(BODY + 8), in.getLong(BODY + 8) + in.getInt(BODY + 16));
         }
         return file;
     }
@@ -215,8 +265,9 @@ final class Requests {
         }
     }
 
-    private static boolean isMapped(ByteBuffer write) {
-        return (write.getInt(BODY + 20) & WRITE_CACHE) != 0;
+    /** Whether it writes pages of a mapping back. */
+    static boolean isMapped(ByteBuffer in) {
+        return operation(in) == WRITE && (in.getInt(BODY + 20) & WRITE_CACHE) != 0;
     }
 
     private RegularFile file(ByteBuffer in) throws Refusal {

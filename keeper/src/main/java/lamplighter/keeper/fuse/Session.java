@@ -7,7 +7,6 @@ import java.util.List;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.loop.Syscalls;
-import lamplighter.node.Descriptors;
 import lamplighter.volume.tree.Errno;
 import lamplighter.volume.tree.Piece;
 import lamplighter.volume.tree.Refusal;
@@ -35,7 +34,8 @@ public final class Session implements Loop.Source {
     private static final int ENODEV = 19;
     private static final int ECONNABORTED = 103;
 
-    private final int device;
+    private final Device device;
+    private final Mappings mappings;
     private final Loop loop;
     private final Tree tree;
     private final Backing backing;
@@ -55,9 +55,14 @@ public final class Session implements Loop.Source {
         this.loop = loop;
         this.tree = tree;
         this.backing = backing;
-        requests = new Requests(tree, ids);
         readAhead = new ReadAhead(tree.data(), backing);
         device = Device.mount(namespace, folder);
+        mappings = new Mappings(tree.progress(), device.root(), loop, backing::failed);
+        requests = new Requests(
+                tree,
+                ids,
+                mappings,
+                (pieces, out) -> backing.fillFromCache(pieces, out).isEmpty());
         loop.watch(this);
         try {
             serveOne(); // The kernel's greeting, which says what it can do.
@@ -67,13 +72,17 @@ public final class Session implements Loop.Source {
         }
     }
 
+    public Mappings mappings() {
+        return mappings;
+    }
+
     @Override
     public int descriptor() {
         mayServe = waitingReads < MOST_WAITING_READS && backing.hasRoom();
         isCallQueued &= !mayServe;
         delays.set(Delays.For.ROOM, isCallQueued);
         // With no room it still waits for the first call, since only from then on does the app wait.
-        return isCallQueued ? -1 : device;
+        return isCallQueued ? -1 : device.requests();
     }
 
     @Override
@@ -93,8 +102,10 @@ public final class Session implements Loop.Source {
 
     /** Serves what is queued. That may be pages of a mapping, which the kernel wrote back as the app exited. */
     public void drain() {
+        // Each open file has a release, and until that is served its mappings count as unwritten.
+        int most = MOST_LAST_REQUESTS + requests.openFiles();
         int served = 0;
-        while (served < MOST_LAST_REQUESTS && !isClosed && serveOne() == Outcome.SERVED) {
+        while (served < most && !isClosed && serveOne() == Outcome.SERVED) {
             served++;
         }
     }
@@ -104,7 +115,8 @@ public final class Session implements Loop.Source {
         if (!isClosed) {
             isClosed = true;
             loop.unwatch(this);
-            Descriptors.close(device);
+            mappings.close();
+            device.close();
         }
     }
 
@@ -117,7 +129,7 @@ public final class Session implements Loop.Source {
     private Outcome serveOne() {
         try (var request = Buffer.borrow()) {
             ByteBuffer in = request.bytes();
-            int length = loop.calls().read(device, request.address(), in.capacity());
+            int length = loop.calls().read(device.requests(), request.address(), in.capacity());
             if (length < 0) {
                 return switch (-length) {
                     case Syscalls.EAGAIN, Syscalls.EINTR, ENOENT -> Outcome.NONE_QUEUED;
@@ -180,6 +192,11 @@ public final class Session implements Loop.Source {
                 if (refusal.errno() == Errno.ENOSPC && !isLastTry) {
                     return false;
                 }
+                if (Requests.isMapped(in)) {
+                    // A disk would have refused the store itself, with SIGBUS. Only an msync would hear of this
+                    // refusal.
+                    backing.failed("what it stored into a mapped file does not fit its volume-size");
+                }
                 out.position(HEADER);
                 send(reply, unique, refusal.errno().number());
             }
@@ -222,7 +239,7 @@ public final class Session implements Loop.Source {
         }
         int length = reply.bytes().position();
         reply.bytes().putInt(0, length).putInt(4, -error).putLong(8, unique);
-        int written = loop.calls().write(device, reply.address(), length);
+        int written = loop.calls().write(device.requests(), reply.address(), length);
         // These two mean that the mount has ended, which the next read will find.
         if (written < 0 && written != -ENOENT && written != -ENODEV) {
             throw new IllegalStateException("the kernel refused a reply with error " + -written);

@@ -129,6 +129,11 @@ public final class Loop implements Scheduler {
         return looks.updateAndGet(count -> count < 0 ? count : count + 1) > MOST_LOOKS_AT_ONE_STEP;
     }
 
+    /** The descriptor that {@link #execute} needs on another thread. */
+    public int bell() {
+        return bell;
+    }
+
     public Syscalls calls() {
         return calls;
     }
@@ -172,7 +177,7 @@ public final class Loop implements Scheduler {
                 }
                 int millis = stopped ? 0 : runTimer();
                 if (!stopped) {
-                    await(tasks.isEmpty() ? millis : 0);
+                    await(millis);
                 }
             }
         } catch (RuntimeException | Error e) {
@@ -204,7 +209,7 @@ public final class Loop implements Scheduler {
             memory.set(JAVA_INT, pollEntry(i), watched[i].descriptor());
         }
         looks.set(-1);
-        int ready = calls.poll(memory.address() + BELL, 1 + watched.length, millis);
+        int ready = calls.poll(memory.address() + BELL, 1 + watched.length, tasks.isEmpty() ? millis : 0);
         looks.set(0);
         if (ready < 0 && ready != -Syscalls.EINTR) {
             throw new IllegalStateException("poll failed with error " + -ready);

@@ -25,11 +25,13 @@ public final class PacketGate implements Loop.Source {
     private final PacketQueue queue;
     private final LongSupplier written;
     private final LongConsumer save;
+    private final Stores stores;
 
     /** In order, and so at most as long as the kernel's queue. */
     private final Deque<Held> held = new ArrayDeque<>();
 
     private long saved = -1;
+    private int lastHeld;
     private long asked;
     private long lastChange = Long.MAX_VALUE;
     private boolean isClosed;
@@ -37,13 +39,23 @@ public final class PacketGate implements Loop.Source {
     /** The packets up to that one wait for so many changes. */
     private record Held(int id, long changes) {}
 
+    /** What the run has stored into mappings, which counts as written only once the kernel has sent it. */
+    public interface Stores {
+        boolean holdOutput();
+
+        /** Runs the task once every store so far counts as written. */
+        void beforeOutput(Runnable task);
+    }
+
     /**
      * It passes nothing until it hears of a {@linkplain #saved save}.
      *
      * @param namespace a file that stands for the run's network namespace
      * @param save asks for so many changes to be saved
      */
-    public PacketGate(String namespace, Loop loop, LongSupplier written, LongConsumer save) throws IOException {
+    public PacketGate(String namespace, Loop loop, LongSupplier written, Stores stores, LongConsumer save)
+            throws IOException {
+        this.stores = stores;
         this.loop = loop;
         this.written = written;
         this.save = save;
@@ -59,20 +71,42 @@ public final class PacketGate implements Loop.Source {
     @Override
     public void ready() {
         long changes = written.getAsLong();
+        boolean mayFollowStores = stores.holdOutput();
+        PacketQueue.Packet last = null;
         for (int i = 0; i < MOST_AT_ONCE; i++) {
             PacketQueue.Packet packet = queue.next();
             if (packet == null) {
                 break;
             }
-            if (packet.isBareAck() && changes > saved) {
+            if (packet.isBareAck() && (changes > saved || mayFollowStores)) {
                 queue.pass(packet.id());
             } else {
-                if (!held.isEmpty() && held.getLast().changes() == changes) {
-                    held.removeLast();
-                }
-                held.add(new Held(packet.id(), changes));
+                last = packet;
             }
         }
+        if (last != null && mayFollowStores) {
+            holdForStores(last.id());
+        } else if (last != null) {
+            hold(last.id());
+        }
+    }
+
+    private void holdForStores(int id) {
+        stores.beforeOutput(() -> {
+            // A later packet may have been held meanwhile, once the last mapping had gone, and then covers this one.
+            if (!isClosed && id - lastHeld > 0) {
+                hold(id);
+            }
+        });
+    }
+
+    private void hold(int id) {
+        lastHeld = id;
+        long changes = written.getAsLong();
+        if (!held.isEmpty() && held.getLast().changes() == changes) {
+            held.removeLast();
+        }
+        held.add(new Held(id, changes));
         release();
     }
 
@@ -87,6 +121,9 @@ public final class PacketGate implements Loop.Source {
 
     /** The run has ended. Its sockets may still have data to send, perhaps after its volume is closed. */
     public void unmounted() {
+        if (stores.holdOutput()) {
+            close(); // Stores that its packets may tell of are lost.
+        }
         lastChange = Math.min(lastChange, written.getAsLong());
         removeIfDone();
     }

@@ -252,8 +252,8 @@ public final class KeeperLink {
     public void retire(Consumer<ToKeeper> orders) {
         successor = orders;
         entries.forEach((handle, entry) -> {
-            if (entry.awaited >= 0) {
-                orders.accept(new ToKeeper.Save(handle, entry.awaited));
+            if (entry.awaited >= 0 || entry.counters.writtenBack() > 0 || entry.counters.nextWriteBack() > 0) {
+                orders.accept(new ToKeeper.Save(handle, Math.max(0, entry.awaited)));
             }
         });
     }

@@ -1,0 +1,152 @@
+package lamplighter.keeper;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lamplighter.keeper.fuse.Mappings;
+import lamplighter.keeper.packets.PacketGate;
+import lamplighter.protocol.kernel.time.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the stores of a volume's mappings into its tree, for output and saves that must not overtake them (rule 25). One write-back is under
+ * way at a time, and all who come meanwhile share the next. They are numbered for the gates, through all the volume's runs: output that is in hand
+ * needs the write-back that the {@link Counters} then show as the next.
+ */
+final class WriteBacks implements PacketGate.Stores {
+    /** For lazy files, and for stores that no output follows. The kernel would keep them for half a minute. */
+    private static final Duration UNASKED_AFTER = Duration.ofSeconds(5);
+
+    /** @param isForOutput false for a save, which is better for having the stores but does not need them */
+    private record Waiter(boolean isForOutput, Runnable task) {}
+
+    private final Counters counters;
+    private final Scheduler scheduler;
+    private final List<Waiter> present = new ArrayList<>();
+    private final List<Waiter> next = new ArrayList<>();
+    private @Nullable Mappings mappings;
+    private long begun;
+    private long ended;
+    private boolean holdsOutput;
+    private boolean isUnderWay;
+    private boolean isPlanned;
+
+    WriteBacks(Counters counters, Scheduler scheduler) {
+        this.counters = counters;
+        this.scheduler = scheduler;
+    }
+
+    void mounted(Mappings its) {
+        mappings = its;
+        changed();
+    }
+
+    /** Stores that a mapping still held are lost. Output that may have followed them then waits in vain, and saves go ahead. */
+    void unmounted() {
+        mappings = null;
+        isUnderWay = false;
+        letSavesGo();
+        List<Waiter> left = take(present);
+        left.addAll(take(next));
+        if (!holdsOutput) {
+            left.forEach(waiter -> waiter.task().run());
+        }
+    }
+
+    @Override
+    public boolean holdOutput() {
+        return holdsOutput;
+    }
+
+    /** Call it before the app hears the answer to any call. */
+    void changed() {
+        if (mappings == null) {
+            return;
+        }
+        if (mappings.holdOutput() != holdsOutput) {
+            holdsOutput = !holdsOutput;
+            if (!holdsOutput) {
+                end(++begun);
+            }
+            publish();
+        }
+        if (!isPlanned && mappings.exist()) {
+            isPlanned = true;
+            scheduler.after(
+                    UNASKED_AFTER,
+                    () -> beforeSave(() -> {
+                        isPlanned = false;
+                        changed();
+                    }));
+        }
+    }
+
+    @Override
+    public void beforeOutput(Runnable task) {
+        if (mappings != null || !holdsOutput) {
+            await(new Waiter(true, task));
+        }
+    }
+
+    /** Runs the task once every store so far is in the tree, or cannot be had. */
+    void beforeSave(Runnable task) {
+        await(new Waiter(false, task));
+    }
+
+    /** For when only a save can make room for the pages. */
+    void letSavesGo() {
+        for (List<Waiter> waiters : List.of(present, next)) {
+            waiters.stream()
+                    .filter(waiter -> !waiter.isForOutput())
+                    .forEach(waiter -> scheduler.execute(waiter.task()));
+            waiters.removeIf(waiter -> !waiter.isForOutput());
+        }
+    }
+
+    private void await(Waiter waiter) {
+        if (mappings == null || !mappings.exist()) {
+            waiter.task().run();
+        } else {
+            next.add(waiter);
+            begin();
+        }
+    }
+
+    private void begin() {
+        if (isUnderWay || next.isEmpty() || mappings == null) {
+            return;
+        }
+        isUnderWay = true;
+        present.addAll(take(next));
+        long number = ++begun;
+        publish();
+        if (mappings.exist()) {
+            mappings.writeBack(() -> finish(number));
+        } else {
+            finish(number);
+        }
+    }
+
+    private void finish(long number) {
+        isUnderWay = false;
+        end(number);
+        take(present).forEach(waiter -> waiter.task().run());
+        // Behind the cut of a save that has just been asked for, which should not fall among the next pages.
+        scheduler.execute(this::begin);
+    }
+
+    private void end(long number) {
+        ended = Math.max(ended, number);
+        counters.setWrittenBack(ended);
+    }
+
+    private void publish() {
+        counters.setNextWriteBack(holdsOutput ? begun + 1 : 0);
+    }
+
+    private static List<Waiter> take(List<Waiter> waiters) {
+        var all = new ArrayList<>(waiters);
+        waiters.clear();
+        return all;
+    }
+}
