@@ -1,10 +1,13 @@
 package lamplighter.e2e.containers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import lamplighter.e2e.Cluster;
+import lamplighter.e2e.Daemon;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -15,10 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class VolumeFoldersIT {
     private static final String BUILD = """
-            cd "$1"; mkdir -p base/bin base/www one/app/data two/app two/data
+            cd "$1"; mkdir -p base/bin one/app/data two/app two/data
             cp "$(command -v busybox)" base/bin; for name in sh cat httpd; do ln -s busybox base/bin/$name; done
             for library in $(ldd base/bin/busybox | grep -o '/[^ ]*'); do cp --parents -L "$library" base; done
-            ln -s /data two/app/data
+            echo here >base/index.html; ln -s /data two/app/data
             umoci init --layout oci; umoci new --image oci:base; umoci insert --image oci:base base /
             umoci config --image oci:base --config.cmd httpd --config.cmd -fp8080
             for tag in one two; do umoci insert --image oci:base --tag $tag $tag /; done
@@ -28,15 +31,18 @@ class VolumeFoldersIT {
             """;
 
     private Cluster cluster;
+    private Daemon edge;
     private String layout;
 
     @BeforeAll
-    void startFleet(@TempDir Path dir) {
+    void startFleet(@TempDir Path dir) throws IOException {
         TestImages.assumeContainersCanRun();
         TestImages.sh(BUILD, dir);
         layout = "oci:" + dir.resolve("oci");
         cluster = Cluster.start(dir);
-        cluster.edge("e");
+        Path tokens = Files.writeString(dir.resolve("tokens"), "runner exec\n");
+        edge = cluster.edge("e", "--admin-token-file=" + tokens);
+        edge.awaitAdminPort();
         cluster.box(
                 "a", "--app-runtime=runc", "--app-image-dir=" + dir.resolve("oci"), "--app-image=" + layout + ":one");
         cluster.awaitSettled(1);
@@ -59,7 +65,7 @@ class VolumeFoldersIT {
     @Test
     void aFolderThatALinkLeadsOutOfAnotherIsKept() {
         cluster.ok("apps", "create", "nested", "image=" + layout + ":nested");
-        cluster.ok("hosts", "add", "www.nested.example", "--app", "nested");
+        cluster.ok("hosts", "add", "nested.example", "--app", "nested");
         exec("nested", "echo kept >/app/data/note");
         cluster.ok("apps", "restart", "nested");
 
@@ -85,6 +91,22 @@ class VolumeFoldersIT {
     }
 
     private String exec(String app, String script) {
-        return cluster.ok("apps", "exec", app, "--", "sh", "-c", script).strip();
+        String hostname = app.endsWith(".example") ? app : app + ".example";
+        await().atMost(Cluster.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> edge.request("GET", hostname, "/").statusCode() == 200);
+        return cluster.ok(
+                        "apps",
+                        "exec",
+                        app,
+                        "--edge",
+                        "http://" + edge.admin(),
+                        "--admin-token",
+                        "runner",
+                        "--",
+                        "sh",
+                        "-c",
+                        script)
+                .strip();
     }
 }

@@ -172,8 +172,20 @@ class VolumeKeysTest extends DefinedFleet {
         world.await(definitions.rollback(SHOP, LIMIT));
         assertThat(onBox(SHOP).folders()).containsExactly("/data", "/srv");
 
-        set("command=v3", "volume=/other");
+        cluster.serving(SHOP).failed(set("command=v3", "volume=/other"), "it is a file");
+        world.runUntil(() -> stored().failure() != null);
         world.await(definitions.rollback(SHOP, LIMIT));
+        assertThat(onBox(SHOP).folders()).containsExactly("/data", "/srv");
+    }
+
+    /** That version may serve before the rollback begins. */
+    @Test
+    void andThoseOfAVersionThatHasYetToBeTried() {
+        deploy("command=v1", "volume=/data");
+        set("volume=/srv");
+
+        world.await(definitions.rollback(SHOP, LIMIT));
+
         assertThat(onBox(SHOP).folders()).containsExactly("/data", "/srv");
     }
 

@@ -167,10 +167,13 @@ public record Versions(
         return mayBringSome && last != null && last.folders().equals(standing().folders());
     }
 
-    /** That earlier version again. It loses no folder that it has served with, nor one that the app has now. */
+    /**
+     * That earlier version again. It loses no folder that it has served with, nor one that the app has now. A version that has yet to
+     * serve may do so before the rollback begins, so only one that has failed gives its folders up.
+     */
     public Definition rolledBackTo(long version, Definition target) {
-        Definition standing = standing();
-        return (standing.folders().equals(current.folders()) ? current : standing).backTo(version, target);
+        Definition base = next().folders().equals(current.folders()) ? current : next();
+        return base.backTo(version, target).keeping(standing().folders());
     }
 
     /** The last version that served, as it would run now. */
