@@ -30,6 +30,7 @@ public interface Keeper {
         /** Shuts out every earlier owner. */
         void open(long generation, long floor);
 
+        /** It first writes mapped stores back, and is answered by {@link Listener#saved} even if there is nothing to save. */
         void save(long changes);
 
         /** While it is held, it may be opened, but nothing is saved and no edit is made. A hold must begin before the opening. */
@@ -52,6 +53,16 @@ public interface Keeper {
 
         /** The last change that is in the bucket. It is negative until the volume is opened, and not held. */
         long saved();
+
+        /** The write-back of mapped stores that output in hand must wait for, or 0. Those stores count as {@link #written} only after it. */
+        default long nextWriteBack() {
+            return 0;
+        }
+
+        /** The last write-back that has ended. */
+        default long writtenBack() {
+            return 0;
+        }
 
         /** As of this instant. */
         default Waits waits() {

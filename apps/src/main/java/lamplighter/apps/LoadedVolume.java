@@ -1,6 +1,8 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One loading of a volume, and the gate for the output of the runs that mount it (rule 25). Whoever has output in hand takes {@link
- * #written}, and lets the output go only once that {@link #isSaved}.
+ * #nextWriteBack} and then {@link #written}, and lets the output go only once both are saved.
  *
  * <pre>
  * LOADING -> LOADED -> OPENING -> OPEN      LOADING -> OPENING      any -> ENDED
@@ -97,9 +99,22 @@ public final class LoadedVolume {
         }
     }
 
+    /** Output that may follow stores into a mapping. How many changes it needs is known only once those have been written back. */
+    private final class AfterStores {
+        final long writeBack;
+        final Wait wait;
+        long changes = Long.MAX_VALUE;
+
+        AfterStores(long writeBack, Consumer<Boolean> outcome) {
+            this.writeBack = writeBack;
+            wait = limited(begin(saved -> saved >= changes, outcome));
+        }
+    }
+
     private final Scheduler traffic;
     private final Keeper.Volume kept;
     private final Set<Wait> waits = new LinkedHashSet<>();
+    private final Deque<AfterStores> afterStores = new ArrayDeque<>();
     private final Set<String> snapshotsOwed = new HashSet<>();
     private AppVolume volume;
     private State state = State.LOADING;
@@ -115,6 +130,7 @@ public final class LoadedVolume {
 
     private long wanted;
     private long asked;
+    private long askedWriteBack;
     private boolean awaitsTurn;
     private LocalTick askedAt = LocalTick.LONG_AGO;
 
@@ -231,6 +247,13 @@ public final class LoadedVolume {
 
     // The gate.
 
+    /** The write-back of mapped stores that output in hand must wait for, or 0. */
+    long nextWriteBack() {
+        long next = kept.nextWriteBack();
+        countStores(); // So that no earlier output comes to need more changes than this.
+        return next;
+    }
+
     long written() {
         return kept.written();
     }
@@ -243,9 +266,33 @@ public final class LoadedVolume {
      * This and the other waits answer false if the volume ends first, or after {@link #LONGEST_WAIT}. They never answer from within, and
      * those that are over together answer in order.
      */
-    Timer awaitSaved(long changes, Consumer<Boolean> outcome) {
-        want(changes);
-        return await(saved -> saved >= changes, outcome);
+    Timer awaitSaved(long writeBack, long changes, Consumer<Boolean> outcome) {
+        if (writeBack == 0) {
+            want(changes);
+            return await(saved -> saved >= changes, outcome);
+        }
+        var output = new AfterStores(writeBack, outcome);
+        afterStores.add(output);
+        while (!waits.contains(afterStores.getFirst().wait)) {
+            afterStores.removeFirst(); // It has given up.
+        }
+        if (writeBack <= kept.writtenBack() || !isMounted) {
+            traffic.execute(this::review);
+        } else if (writeBack > askedWriteBack) {
+            askedWriteBack = writeBack;
+            kept.save(0); // That makes no request of the bucket, so it needs no turn.
+        }
+        return () -> {
+            var _ = output.wait.cancel();
+        };
+    }
+
+    private void countStores() {
+        while (!afterStores.isEmpty() && afterStores.getFirst().writeBack <= kept.writtenBack()) {
+            long changes = written();
+            afterStores.removeFirst().changes = changes;
+            want(changes);
+        }
     }
 
     /** Has what was written so far saved, though nothing waits for that. */
@@ -337,11 +384,15 @@ public final class LoadedVolume {
     }
 
     private Timer await(LongPredicate isOver, Consumer<Boolean> outcome) {
-        Wait wait = begin(isOver, outcome);
-        wait.deadline = traffic.after(LONGEST_WAIT, () -> wait.end(false));
+        Wait wait = limited(begin(isOver, outcome));
         return () -> {
             var _ = wait.cancel();
         };
+    }
+
+    private Wait limited(Wait wait) {
+        wait.deadline = traffic.after(LONGEST_WAIT, () -> wait.end(false));
+        return wait;
     }
 
     private Wait begin(LongPredicate isOver, Consumer<Boolean> outcome) {
@@ -366,6 +417,11 @@ public final class LoadedVolume {
     }
 
     private void review() {
+        countStores();
+        // The mount has ended before those stores were written back.
+        while (!isMounted && !afterStores.isEmpty()) {
+            afterStores.removeFirst().wait.end(false);
+        }
         askForSave();
         // The keeper's counters may rise meanwhile, and neither a later commit nor the run's end may overtake a commit.
         long saved = kept.saved();
@@ -480,9 +536,12 @@ public final class LoadedVolume {
 
         @Override
         public void saved(long mark) {
+            // The answer to a write-back is no sign that the bucket takes saves.
+            if (mark > volume.mark() || isSaved(written())) {
+                unsavedSince = isAwaited() ? traffic.now() : null;
+            }
             uncountedSaves += mark > volume.mark() ? 1 : 0;
             volume = volume.savedUpTo(mark);
-            unsavedSince = isAwaited() ? traffic.now() : null;
             review();
         }
 

@@ -12,6 +12,10 @@ final class ReplyGate {
     private final AppRequest request;
     private final LoadedVolume volume;
     private long owed;
+
+    /** The write-back of mapped stores that it has yet to wait for, or 0. */
+    private long writeBack;
+
     private @Nullable Timer wait;
 
     ReplyGate(AppRequest request, LoadedVolume volume) {
@@ -20,23 +24,26 @@ final class ReplyGate {
     }
 
     void pieceCame() {
+        writeBack = Math.max(writeBack, volume.nextWriteBack());
         owed = volume.written();
     }
 
     /** After true, the request is resumed or failed, never from within. */
     boolean holds() {
-        if (volume.isSaved(owed)) {
+        if (writeBack == 0 && volume.isSaved(owed)) {
             return false;
         }
         if (wait == null) {
-            wait = volume.awaitSaved(owed, this::waitEnded);
+            long awaited = writeBack;
+            wait = volume.awaitSaved(awaited, owed, isSaved -> waitEnded(awaited, isSaved));
         }
         return true;
     }
 
-    private void waitEnded(boolean isSaved) {
+    private void waitEnded(long awaited, boolean isSaved) {
         wait = null;
         if (isSaved) {
+            writeBack = writeBack == awaited ? 0 : writeBack;
             request.resumeReply();
         } else {
             request.failUnsaved("what it wrote is not known to be saved");

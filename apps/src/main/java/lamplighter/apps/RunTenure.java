@@ -144,7 +144,7 @@ public final class RunTenure {
             send(state, outcome);
             return;
         }
-        var _ = gate.awaitSaved(gate.written(), isSaved -> {
+        var _ = gate.awaitSaved(gate.nextWriteBack(), gate.written(), isSaved -> {
             if (isSaved && !gate.isPassedOn()) {
                 send(state, outcome);
             } else {

@@ -20,6 +20,7 @@ final class TestKeeper implements Keeper {
     final List<String> requests = new ArrayList<>();
     final Map<String, Long> marks = new HashMap<>();
     boolean isAway;
+    boolean takesWriteBacks = true;
     boolean isExpected;
     long bytes;
     int files;
@@ -69,6 +70,9 @@ final class TestKeeper implements Keeper {
         private boolean isHeld;
         private boolean isOpened;
         private int looksUntilSaved;
+        private long nextWriteBack;
+        private long writtenBack;
+        private int stores;
         Waits waits = Waits.NONE;
 
         private Kept(String id, Listener listener) {
@@ -89,6 +93,22 @@ final class TestKeeper implements Keeper {
                     answered.run();
                 }
             });
+        }
+
+        /** Maps a file, and changes that many of its pages. */
+        void store(int pages) {
+            nextWriteBack = writtenBack + 1;
+            stores += pages;
+        }
+
+        @Override
+        public long nextWriteBack() {
+            return nextWriteBack;
+        }
+
+        @Override
+        public long writtenBack() {
+            return writtenBack;
         }
 
         void write() {
@@ -137,6 +157,12 @@ final class TestKeeper implements Keeper {
 
         @Override
         public void save(long changes) {
+            if (nextWriteBack > 0 && takesWriteBacks) {
+                written += stores;
+                stores = 0;
+                writtenBack = nextWriteBack++;
+                clock.execute(() -> listener.saved(marks.get(id)));
+            }
             long cut = written;
             if (changes > saved && !isHeld) {
                 request("save", () -> {

@@ -139,6 +139,16 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         }
 
         @Override
+        public long nextWriteBack() {
+            return counters.nextWriteBack();
+        }
+
+        @Override
+        public long writtenBack() {
+            return counters.writtenBack();
+        }
+
+        @Override
         public Waits waits() {
             return counters.waits();
         }
