@@ -2,6 +2,7 @@ package lamplighter.node.operations;
 
 import java.time.Clock;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -60,6 +61,7 @@ final class VolumeBucketCheck {
                         outer -> Session.once(
                                 outer, session -> Futures.decoded(session.context(), Cluster.KEY, Cluster.class)),
                         there.scheduler())
+                .exceptionally(_ -> Optional.empty()) // A policy for volumes alone need not let it be read.
                 .join()
                 .filter(found -> !found.id().equals(cluster))
                 .isPresent();
