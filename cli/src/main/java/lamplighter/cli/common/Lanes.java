@@ -1,7 +1,7 @@
 package lamplighter.cli.common;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,11 +15,12 @@ import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PutResult;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.cluster.Hashes;
 import lamplighter.volume.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A command's bucket, in which volumes' objects take turns on other threads. Each put is hashed twice and perhaps encrypted, which holds one
+ * A command's bucket, in which volumes' objects are spread over other threads. Each put is hashed twice and perhaps encrypted, which holds one
  * thread to about a gigabit a second. Retries and deadlines stay above this, on the command's own thread.
  */
 final class Lanes implements Bucket, AutoCloseable {
@@ -27,8 +28,7 @@ final class Lanes implements Bucket, AutoCloseable {
 
     private final Context own;
     private final Supplier<Node> connect;
-    private final List<Node> lanes = new CopyOnWriteArrayList<>();
-    private int turn;
+    private final Map<Integer, Node> lanes = new ConcurrentHashMap<>();
 
     Lanes(Context own, Supplier<Node> connect) {
         this.own = own;
@@ -60,11 +60,9 @@ final class Lanes implements Bucket, AutoCloseable {
             send.accept(own.bucket(), reply);
             return;
         }
-        if (turn == lanes.size()) {
-            lanes.add(connect.get());
-        }
-        Context lane = lanes.get(turn).context();
-        turn = (turn + 1) % COUNT;
+        // Copies of a call share a lane, which sends no second one while the first is moving.
+        Context lane = lanes.computeIfAbsent(Math.floorMod(Hashes.of(key), COUNT), _ -> connect.get())
+                .context();
         lane.scheduler()
                 .execute(() ->
                         send.accept(lane.bucket(), result -> own.scheduler().execute(() -> reply.accept(result))));
@@ -72,6 +70,6 @@ final class Lanes implements Bucket, AutoCloseable {
 
     @Override
     public void close() {
-        lanes.forEach(Node::close);
+        lanes.values().forEach(Node::close);
     }
 }
