@@ -26,9 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class Lanes implements Bucket, AutoCloseable {
     private static final int COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
 
+    /** Each way. At 60 ms for a call, they fill a link of 8 Gbit/s. */
+    private static final int AT_ONCE = 64;
+
     private final Context own;
     private final Supplier<Node> connect;
     private final Map<Integer, Node> lanes = new ConcurrentHashMap<>();
+
+    private final Transfers<GetResult> gets = new Transfers<>(AT_ONCE);
+    private final Transfers<PutResult> puts = new Transfers<>(AT_ONCE);
 
     Lanes(Context own, Supplier<Node> connect) {
         this.own = own;
@@ -37,12 +43,12 @@ final class Lanes implements Bucket, AutoCloseable {
 
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
-        this.<GetResult>call(key, (bucket, done) -> bucket.get(key, known, done), reply);
+        this.<GetResult>call(key, gets, (bucket, done) -> bucket.get(key, known, done), reply);
     }
 
     @Override
     public void put(Write write, Consumer<PutResult> reply) {
-        this.<PutResult>call(write.key(), (bucket, done) -> bucket.put(write, done), reply);
+        this.<PutResult>call(write.key(), puts, (bucket, done) -> bucket.put(write, done), reply);
     }
 
     @Override
@@ -55,7 +61,7 @@ final class Lanes implements Bucket, AutoCloseable {
         own.bucket().delete(key, version, reply);
     }
 
-    private <R> void call(String key, BiConsumer<Bucket, Consumer<R>> send, Consumer<R> reply) {
+    private <R> void call(String key, Transfers<R> kind, BiConsumer<Bucket, Consumer<R>> send, Consumer<R> reply) {
         if (!key.contains(AppVolume.KEYS) || ObjectId.parse(key.substring(key.lastIndexOf('/') + 1)) == null) {
             send.accept(own.bucket(), reply);
             return;
@@ -63,9 +69,12 @@ final class Lanes implements Bucket, AutoCloseable {
         // Copies of a call share a lane, which sends no second one while the first is moving.
         Context lane = lanes.computeIfAbsent(Math.floorMod(Hashes.of(key), COUNT), _ -> connect.get())
                 .context();
-        lane.scheduler()
-                .execute(() ->
-                        send.accept(lane.bucket(), result -> own.scheduler().execute(() -> reply.accept(result))));
+        kind.call(
+                key,
+                done -> lane.scheduler()
+                        .execute(() -> send.accept(
+                                lane.bucket(), result -> own.scheduler().execute(() -> done.accept(result)))),
+                reply);
     }
 
     @Override
