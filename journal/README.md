@@ -112,6 +112,8 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [A hosting operator's work with volumes, and what it found](hosting-with-volumes.md)
 - [Volumes in the runner: the keeper's process, mounts and limits](volumes-in-the-runner.md)
 - [Holding packets, and writes that show too early](volume-gates.md)
+- [Output that waits for stores into mapped files](mapped-stores.md)
+- [Why unsent data does not wait on the disk](unsent-data.md)
 - [Volumes in the agent: folders, gates, failover and the budget](volumes-in-the-agent.md)
 - [Taking back the writes of a version that failed](provisional-writes.md)
 - [Deleting a volume that may be wanted again](deleting-volumes.md)

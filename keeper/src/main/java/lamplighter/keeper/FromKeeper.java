@@ -39,7 +39,7 @@ public sealed interface FromKeeper {
     /** The snapshot has been taken. */
     record Edited(int handle, String snapshot) implements FromKeeper {}
 
-    /** As ordered, or because the namespace has gone. The last save has begun, and is done once a {@link Saved} covers these changes. */
+    /** As ordered, or because the kernel has ended the mount. The last save has begun, and is done once a {@link Saved} covers these changes. */
     record Unmounted(int handle, long changes) implements FromKeeper {}
 
     /**

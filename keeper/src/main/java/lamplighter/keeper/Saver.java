@@ -123,7 +123,9 @@ final class Saver implements Contents, ObjectSink {
             volume.save(wanted, result -> {
                 isSaving = false;
                 if (result instanceof SaveResult.Saved) {
-                    save(wanted);
+                    if (wanted > volume.saved()) {
+                        writeBacks.beforeSave(() -> save(wanted));
+                    }
                     saved.run();
                 }
             });

@@ -9,6 +9,7 @@ import lamplighter.volume.tree.Quota;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an app stores into a mapping is kept like a write, though it never calls {@code msync}. */
 class MappedStoresTest extends WithMachine {
@@ -55,6 +56,32 @@ class MappedStoresTest extends WithMachine {
         volume.next(FromKeeper.Saved.class, saved -> saved.changes() >= later);
 
         assertThat(heirSees()).isEqualTo("new");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/save-tears-unconfirmed-stores.md", withExceptions = AssertionError.class)
+    void aSaveShowsOneMomentOfAnAppThatKeepsStoring() {
+        TestVolume volume = machine.open("shop").mount();
+        Sandbox.Script app = volume.start("""
+                truncate -s 8 a b
+                python3 -uc "
+                import mmap, os
+                a, b = (memoryview(mmap.mmap(os.open(name, os.O_RDWR), 0)).cast('Q') for name in 'ab')
+                a[0] = b[0] = 1
+                print('counting')
+                while True:
+                    a[0] += 1
+                    b[0] += 1"
+                """);
+        Machine.await("it counts", () -> app.printed().equals("counting"));
+
+        for (int i = 0; i < 200; i++) {
+            volume.gate();
+            TestVolume heir = machine.load("shop", 1).mount();
+            String lead = heir.run("echo $(($(od -An -tu8 a) - $(od -An -tu8 b)))");
+            heir.abandon();
+            assertThat(lead).isIn("0", "1");
+        }
     }
 
     @ParameterizedTest

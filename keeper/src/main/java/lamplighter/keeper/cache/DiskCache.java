@@ -28,6 +28,7 @@ import lamplighter.volume.VolumeId;
 public final class DiskCache {
     private static final int BLOCK = 4096;
 
+    final Disk disk = new Disk();
     private final Path folder;
     private final long mostBytes;
 
@@ -194,7 +195,9 @@ public final class DiskCache {
     }
 
     /** One that is gone already is no error. */
-    private static void delete(List<Path> paths) {
-        paths.stream().map(Path::toFile).forEach(File::delete);
+    private void delete(List<Path> paths) {
+        if (!paths.isEmpty()) {
+            disk.change(() -> paths.stream().map(Path::toFile).forEach(File::delete));
+        }
     }
 }

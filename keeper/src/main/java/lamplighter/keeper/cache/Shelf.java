@@ -26,7 +26,7 @@ public final class Shelf implements AutoCloseable {
     private final DiskCache cache;
     private final String volume;
     private final Path folder;
-    private boolean hasComplained;
+    private volatile boolean hasComplained;
 
     Shelf(DiskCache cache, String volume, Path folder) {
         this.cache = cache;
@@ -41,7 +41,7 @@ public final class Shelf implements AutoCloseable {
 
     /** Fills pieces of that one object. False if it is missing or damaged, and then it is no longer cached. */
     public boolean fill(ObjectId object, List<Piece> pieces, ByteBuffer out) {
-        if (!has(object)) {
+        if (cache.disk.isStalled() || !has(object)) {
             return false;
         }
         try (var file = FileChannel.open(folder.resolve(object.toString()));
@@ -86,8 +86,14 @@ public final class Shelf implements AutoCloseable {
         out.put(piece.position() + from - piece.offset(), bytes, bytes.position() + from - page * PAGE, to - from);
     }
 
-    /** A disk that is full or broken makes reads slow, and no more. */
+    /** A disk that is full, broken or stalled makes reads slow, and no more. */
     public void put(StoredObject object) {
+        if (!cache.disk.isStalled()) {
+            cache.disk.change(() -> write(object));
+        }
+    }
+
+    private void write(StoredObject object) {
         try (var scratch = Buffer.borrow()) {
             if (!Files.isDirectory(folder)) {
                 DiskCache.makeFolder(folder);

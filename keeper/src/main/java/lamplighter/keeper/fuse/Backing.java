@@ -26,6 +26,6 @@ public interface Backing {
     /** Stores into a mapping are lost, and no call can tell the app so. It must be stopped, and nothing more confirmed. */
     void failed(String reason);
 
-    /** The kernel has ended the mount, because its last user has gone. */
+    /** The kernel has ended the mount. */
     void unmounted();
 }

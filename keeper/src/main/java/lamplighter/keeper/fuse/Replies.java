@@ -28,7 +28,8 @@ final class Replies {
     /** Of the second word of flags. */
     private static final int DIRECT_IO_ALLOW_MMAP = 1 << 4;
 
-    private static final short MOST_IN_BACKGROUND = 32;
+    /** Each cached read takes one of these places, also while it waits for the bucket. */
+    private static final short MOST_IN_BACKGROUND = 1024;
 
     private static final long FOR_EVER_SECONDS = 1L << 30;
     private static final int STATX_BASIC_AND_BIRTH = 0xfff;

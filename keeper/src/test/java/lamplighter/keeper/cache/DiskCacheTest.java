@@ -1,10 +1,13 @@
 package lamplighter.keeper.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
@@ -60,6 +63,29 @@ class DiskCacheTest {
         fill(new DiskCache(folder, 10 * BLOCK), "shop", 5).keepOnly(Set.of(id(2), id(77)));
 
         assertThat(folder.resolve("shop").toFile().list()).containsExactly(id(2).toString());
+    }
+
+    @Test
+    void aDiskThatStallsHoldsUpNoVolumeAndDeletesFollowLater() throws IOException, InterruptedException {
+        Shelf shelf = fill(new DiskCache(folder, 10 * BLOCK), "shop", 1);
+        // To open a FIFO waits until it has a reader.
+        Path stalls = folder.resolve("shop/" + id(1));
+        assertThat(new ProcessBuilder("mkfifo", stalls.toString()).start().waitFor())
+                .isZero();
+
+        assertTimeoutPreemptively(Duration.ofMinutes(2), () -> {
+            shelf.put(new StoredObject(id(1), new byte[104]));
+            shelf.put(new StoredObject(id(2), new byte[104]));
+            shelf.remove(id(0));
+        });
+        assertThat(shelf.has(id(2))).isFalse();
+
+        try (var reader = new FileInputStream(stalls.toFile())) {
+            assertThat(reader.read()).isZero();
+            while (Files.exists(folder.resolve("shop/" + id(0)))) {
+                Thread.sleep(10);
+            }
+        }
     }
 
     private static Shelf fill(DiskCache cache, String volume, int objects) {

@@ -17,7 +17,7 @@ public final class FileData {
 
     /**
      * The kernel has no way to refuse a store into a mapped hole, and tells of it only later. To refuse it then would lose it, so such
-     * pages may pass the quota, up to this many times.
+     * pages may pass the quota, up to this many times. Beyond that the keeper ends the run.
      */
     private static final int MAPPED_SLACK = 2;
 

@@ -1,0 +1,44 @@
+# Output that waits for stores into mapped files
+
+**Problem.** The keeper saw a store into a mapping only when the kernel wrote the page back, up to half a minute later. So a reply could confirm a store that a box's death then lost.
+FUSE tells its server of neither a mapping nor a store.
+
+## Which apps pay
+
+A store needs an open for reading and writing. Those are direct, and Linux empties a direct file's cache when it is mapped (`fuse_file_mmap`). So before any store, the kernel
+must read a page of that file into its cache, and the keeper sees that. From that read until the file's last such open is released, the counters show a number for the next write-back.
+For all other apps a reply costs one more load from shared memory. That covers `pread` and `pwrite`, mappings of files that are open only for reading, lazy files and SQLite.
+
+SQLite's own opens are cached, and it maps only its `-shm` for writing. A build with `SQLITE_MMAP_READWRITE`, or another program that opens a database as SQLite does,
+is noticed only when the first of its pages is written back.
+
+## How the pages are had
+
+Only the chosen way was built. The others were judged from what is known of the kernel.
+
+| way | verdict |
+|---|---|
+| `syncfs` on the mount | It does not wait for FUSE's writes, and it would also write SQLite's `-shm` back. |
+| `FUSE_NOTIFY_INVAL_INODE` | It drops every cached page of the file. |
+| `cachestat`, to ask whether a page is dirty | It walks all of a file's cached pages. |
+| `fsync` by the agent or the guard | They would wait on a mount, and could not be killed meanwhile. |
+| `fsync` through `io_uring` or AIO | A dying process waits for those before it closes `/dev/fuse`. |
+| **`fsync` on a thread of the keeper that has its own descriptors** | Chosen. The work grows with the dirty pages alone, and a killed keeper still ends its mounts (`KilledKeeperIT`). |
+
+The thread opens each file by its inode's number, so renames do not matter. For that the keeper holds the mount's root, and a mount no longer ends by itself with its namespace. The guard has always ordered the unmount.
+
+The first version closed all other descriptors on that thread, and the JVM crashed: it reads its own classes through one, on whichever thread needs them first.
+
+A page that comes back unchanged is dropped. A reader of LMDB stores into the table of locks and then puts back what was there, which would otherwise cost a put for each GET.
+
+## Cost
+
+These are medians through an edge, for a Python app that counts in one page. Other work held the 32 cores at a load of 50, so every wake of a thread was slow. Compare them only within a row.
+
+| | `pread` and `pwrite` | a mapping |
+|---|---|---|
+| 1,000 GETs that change nothing | 6.4 ms | 11.0 ms, and no put |
+| 100 POSTs | 28 ms | 38 ms |
+| The same POSTs in 0.7.0 | 27 ms | 5 ms, since it did not wait |
+
+Each mapped file adds an open and a release to every write-back. Stores that no output has confirmed can [still be saved out of order](bugs/save-tears-unconfirmed-stores.md).
