@@ -74,8 +74,8 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 ### Which folders
 
-- An app gets its image's folders at any deploy, or when a command names the image. The command lists them, unless it leaves the image to be fetched at the first start. Each begins with what the image has there.
-- Folders belong to the app. A later image can add to them, but neither a deploy nor a rollback takes one away, and a rollback leaves their files and the three keys as they are. Only `volume=` takes a folder away. Its files are kept, still count against the quota, and return with the folder.
+- An app gets its image's folders at any deploy, or when a command names the image. The command lists them, unless it leaves the image to be fetched at the first start. One that names no image gets those of its box's image at each start. Each begins with what the image has there.
+- Folders belong to the app. A later image can add to them, but neither a deploy nor a rollback takes one away, and a rollback leaves their files and the three keys as they are, except to bring back a folder with which its version served. Only `volume=` takes a folder away. Its files are kept, still count against the quota, and return with the folder.
 
 ### What it costs
 
