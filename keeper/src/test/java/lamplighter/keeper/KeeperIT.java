@@ -9,6 +9,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeeperIT {
     @Test
+    void theLargestTreeThatItAcceptsCanBeWrittenWholeWithinItsHeap(@TempDir Path data) throws IOException {
+        try (var store = new StoreProcess(data);
+                var machine = store.newMachine("-Xmx116m")) {
+            TestVolume volume = machine.open("shop").mount();
+            String links = volume.run("""
+                    python3 -c "
+                    import contextlib, os
+                    with contextlib.suppress(OSError):
+                        for n in range(20000): os.symlink('y' * 4000, str(n))
+                    for name in os.listdir(): os.utime(name, follow_symlinks=False)
+                    print(len(os.listdir()))"
+                    """);
+            volume.gate();
+            volume.run("touch -h *");
+
+            assertThat(volume.close().cause()).isEqualTo(FromKeeper.Cause.CLOSED);
+            assertThat(machine.open("shop").mount().run("ls | wc -l")).isEqualTo(links);
+        }
+    }
+
+    @Test
     void itEndsWithItsParentAndAnotherServesWhatWasConfirmed(@TempDir Path data) throws IOException {
         try (var store = new StoreProcess(data);
                 var first = store.newMachine();

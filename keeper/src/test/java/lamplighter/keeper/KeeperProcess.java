@@ -11,9 +11,11 @@ import lamplighter.protocol.kernel.Json;
 final class KeeperProcess implements Machine.Link {
     final Process process;
 
-    KeeperProcess(StoreProcess store, Path cache, Consumer<FromKeeper> news) throws IOException {
-        process =
-                store.command("keeper", "--cache=" + cache, "--cache-size=1GiB").start();
+    KeeperProcess(StoreProcess store, Path cache, Consumer<FromKeeper> news, String... javaOptions) throws IOException {
+        ProcessBuilder command = store.command("keeper", "--cache=" + cache, "--cache-size=1GiB");
+        command.environment()
+                .merge("LAMPLIGHTER_JAVA_OPTS", String.join(" ", javaOptions), (all, more) -> all + " " + more);
+        process = command.start();
         Thread.ofPlatform().daemon().start(() -> {
             try (var lines = process.inputReader(UTF_8)) {
                 for (String line = lines.readLine(); line != null; line = lines.readLine()) {

@@ -30,8 +30,8 @@ final class StoreProcess implements AutoCloseable {
         return launcher(all);
     }
 
-    Machine newMachine() throws IOException {
-        return new Machine((cache, news) -> new KeeperProcess(this, cache, news));
+    Machine newMachine(String... javaOptions) throws IOException {
+        return new Machine((cache, news) -> new KeeperProcess(this, cache, news, javaOptions));
     }
 
     private static ProcessBuilder launcher(List<String> arguments) {

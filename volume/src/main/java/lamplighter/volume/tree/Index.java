@@ -1,12 +1,12 @@
 package lamplighter.volume.tree;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import lamplighter.protocol.kernel.packed.Packer;
 import lamplighter.protocol.kernel.packed.Unpacker;
@@ -148,11 +148,13 @@ public final class Index {
         tree.contents.trim();
         tree.flush(sink);
         Packer root = rootStart();
-        int inline = LayerWriter.writeChanges(tree, root);
-        if (root.size() - inline <= MOST_ROOT_CHANGES && !isOutdated(0)) {
+        long[] beyond = {0};
+        int inline = LayerWriter.writeChanges(tree, root, tooMuch -> beyond[0] += tooMuch.length);
+        long changes = beyond[0] + root.size() - inline;
+        if (changes <= MOST_ROOT_CHANGES && !isOutdated(0)) {
             return root.toBytes();
         }
-        return cutLayer(sink, root.size() - inline);
+        return cutLayer(sink, changes);
     }
 
     /** The objects that hold files' bytes. */
@@ -170,7 +172,7 @@ public final class Index {
         return rootAlone();
     }
 
-    private byte[] cutLayer(ObjectSink sink, int aboutBytes) {
+    private byte[] cutLayer(ObjectSink sink, long aboutBytes) {
         tree.contents.seal();
         tree.flush(sink);
         addLayer(sink, isOutdated(aboutBytes) || objects.size() - storedBytes() / Pack.MAX_BYTES >= MOST_SMALL_OBJECTS);
@@ -179,7 +181,9 @@ public final class Index {
 
     private byte[] rootAlone() {
         Packer root = rootStart();
-        LayerWriter.writeChanges(tree, root);
+        LayerWriter.writeChanges(tree, root, _ -> {
+            throw new IllegalStateException("a root with no changes is larger than an object");
+        });
         return root.toBytes();
     }
 
@@ -194,7 +198,7 @@ public final class Index {
     }
 
     /** The estimate is more than a whole layer can take, so that one which was just written is never outdated. */
-    private boolean isOutdated(int moreBytes) {
+    private boolean isOutdated(long moreBytes) {
         Usage usage = tree.usage;
         long whole = (long) MOST_BYTES_PER_INODE * usage.inodes
                 + (long) MOST_BYTES_PER_NAME * usage.names
@@ -205,16 +209,16 @@ public final class Index {
 
     private void addLayer(ObjectSink sink, boolean isWhole) {
         var layer = new Packer();
+        Consumer<byte[]> store = bytes -> objects.add(sink.add(bytes));
         if (isWhole) {
             objects.forEach(sink::drop);
             objects.clear();
-            LayerWriter.writeWhole(tree, layer);
+            LayerWriter.writeWhole(tree, layer, store);
         } else {
-            LayerWriter.writeChanges(tree, layer);
+            LayerWriter.writeChanges(tree, layer, store);
         }
-        byte[] bytes = layer.toBytes();
-        for (int at = 0; at < bytes.length; at += Pack.MAX_BYTES) {
-            objects.add(sink.add(Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + Pack.MAX_BYTES))));
+        if (layer.size() > 0) {
+            store.accept(layer.toBytes());
         }
         tree.changes.inodes.forEach(inode -> inode.isIndexed = true);
         tree.changes = new Changes();

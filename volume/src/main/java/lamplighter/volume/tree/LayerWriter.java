@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import lamplighter.protocol.kernel.packed.Packer;
 import lamplighter.volume.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -40,27 +41,32 @@ final class LayerWriter {
 
     private final Tree tree;
     private final Packer out;
+    private final Consumer<byte[]> objects;
     private final boolean isWhole;
 
     /** How many bytes of files have been written. */
     private int inlineBytes;
 
-    /** @param isWhole true for a first layer, and false for the changes since the last */
-    private LayerWriter(Tree tree, Packer out, boolean isWhole) {
+    /**
+     * @param objects takes each object's worth from the start of {@code out}, since a layer can be as large as the tree
+     * @param isWhole true for a first layer, and false for the changes since the last
+     */
+    private LayerWriter(Tree tree, Packer out, Consumer<byte[]> objects, boolean isWhole) {
+        this.objects = objects;
         this.tree = tree;
         this.out = out;
         this.isWhole = isWhole;
     }
 
-    static void writeWhole(Tree tree, Packer out) {
+    static void writeWhole(Tree tree, Packer out, Consumer<byte[]> objects) {
         List<Inode> named =
                 tree.inodes.all().stream().filter(inode -> inode.names > 0).toList();
-        new LayerWriter(tree, out, true).write(List.of(), tree.contents.packs.table.all(), named);
+        new LayerWriter(tree, out, objects, true).write(List.of(), tree.contents.packs.table.all(), named);
     }
 
     /** Returns how much of what it wrote is files' bytes. */
-    static int writeChanges(Tree tree, Packer out) {
-        var writer = new LayerWriter(tree, out, false);
+    static int writeChanges(Tree tree, Packer out, Consumer<byte[]> objects) {
+        var writer = new LayerWriter(tree, out, objects, false);
         writer.write(tree.changes.deleted, tree.contents.packs.unindexed, tree.changes.inodes);
         return writer.inlineBytes;
     }
@@ -78,9 +84,17 @@ final class LayerWriter {
         List<Inode> folders = inodes.stream().filter(Folder.class::isInstance).toList();
         out.number(folders.size());
         folders.forEach(folder -> entries((Folder) folder));
+        passOn();
+    }
+
+    private void passOn() {
+        while (out.size() >= Pack.MAX_BYTES) {
+            objects.accept(out.take(Pack.MAX_BYTES));
+        }
     }
 
     private void inode(Inode inode) {
+        passOn();
         boolean hasBirth = tree.storesBirths && inode.born != inode.changed;
         out.number(inode.number);
         out.number(inode.mode);
@@ -127,6 +141,7 @@ final class LayerWriter {
                 out.number(Span.offset(span));
             }
             end[0] = start + Span.length(span);
+            passOn();
         });
     }
 
@@ -144,6 +159,7 @@ final class LayerWriter {
     }
 
     private void entry(String name, @Nullable Inode inode) {
+        passOn();
         text(name);
         out.number(inode == null ? 0 : inode.number);
     }

@@ -78,6 +78,14 @@ public final class Packer {
         return Arrays.copyOf(bytes, size);
     }
 
+    /** Removes that many bytes from its start, and returns them. */
+    public byte[] take(int length) {
+        byte[] taken = Arrays.copyOf(bytes, length);
+        size -= length;
+        System.arraycopy(bytes, length, bytes, 0, size);
+        return taken;
+    }
+
     private void makeRoom(int more) {
         if (size + more > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
