@@ -575,6 +575,13 @@ final class App {
         }
     }
 
+    /** A deploy that has cost the last run its writes must not look like a success. */
+    void lostWrites(String loss) {
+        if (!run().isOnTrial()) {
+            outcomes.failTrial(DeployFailure.ofBox(loss));
+        }
+    }
+
     /** The run has been told to end, or has ended by itself. */
     void ending(WatchedRun run) {
         step(new Phase.Stopping(run));

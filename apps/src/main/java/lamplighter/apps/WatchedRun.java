@@ -433,7 +433,8 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         }
         app.volume.awaitLastSave(isSaved -> {
             if (isSaved || wasTold || exit != AppRun.Exit.CLEAN) {
-                app.volume.onceLossIsTold(_ -> {
+                app.volume.onceLossIsTold(loss -> {
+                    loss.ifPresent(app::lostWrites);
                     app.gone(why, fault, wasTold && fault == null, wasTold ? AppRun.Exit.OTHER : exit);
                 });
             } else { // A job is not done until its writes are saved (rule 25).

@@ -157,6 +157,21 @@ class LastSaveTest {
     }
 
     @Test
+    void aDeployThatLosesTheLastRunsWritesFails() {
+        wake(shop);
+        TestKeeper.Kept files = cannotSave();
+        var failure = new CompletableFuture<Optional<DeployFailure>>();
+        box.apps.deploy(shop, definition(2, "volume", "/data"), failure::complete);
+        box.pass(1);
+
+        files.end(Keeper.Cause.FAILED);
+        keeper.isAway = false;
+        box.pass(5);
+
+        assertThat(failure.getNow(Optional.empty())).get().asString().contains("last save is lost");
+    }
+
+    @Test
     void aKeepersDeathIsCalledALossOnlyIfSomethingWasUnsaved() {
         wake(shop);
         keeper.loaded.getLast().end(Keeper.Cause.FAILED);

@@ -139,6 +139,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                     requireNonNull(writeBacks).beforeOutput(unlessEnded(() -> saveForOutput(save.changes())));
                 case ToKeeper.Hold hold -> setHeld(hold.isHeld());
                 case ToKeeper.Edit edit -> requireNonNull(writeBacks).beforeSave(unlessEnded(() -> edit(edit.edit())));
+                case ToKeeper.Unmount part
+                when Boolean.TRUE.equals(part.onlyReads()) ->
+                    Optional.ofNullable(mounting).ifPresent(Mounting::failReads);
                 case ToKeeper.Unmount _ -> unmount();
                 case ToKeeper.Close _ -> close();
                 case ToKeeper.Abandon _ -> end(Cause.ABANDONED, "as ordered");

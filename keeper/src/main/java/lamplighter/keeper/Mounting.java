@@ -83,6 +83,12 @@ final class Mounting implements Backing {
         }
     }
 
+    void failReads() {
+        if (session != null) {
+            session.failReads();
+        }
+    }
+
     void close() {
         isClosed = true;
         waits.stop();

@@ -87,7 +87,12 @@ public sealed interface ToKeeper {
     /** One that replaces the volume closes it first, and is answered by its end. */
     record Edit(int handle, VolumeEdit edit) implements ForVolume {}
 
-    record Unmount(int handle) implements ForVolume {}
+    /** @param onlyReads true to keep the mount, and fail the reads that wait for the bucket, now or later. Its run has been killed. */
+    record Unmount(int handle, @Nullable Boolean onlyReads) implements ForVolume {
+        public Unmount(int handle) {
+            this(handle, null);
+        }
+    }
 
     record Close(int handle) implements ForVolume {}
 

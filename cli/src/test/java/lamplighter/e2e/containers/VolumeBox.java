@@ -255,8 +255,21 @@ final class VolumeBox implements AutoCloseable {
         }
 
         Ending kill() {
-            guard.kill(id);
+            beginToKill();
             return end();
+        }
+
+        void beginToKill() {
+            guard.kill(id);
+        }
+
+        /** Its stop timeout is one second. */
+        void askToStop() {
+            guard.stop(id);
+        }
+
+        boolean isGone() {
+            return ending.isDone();
         }
 
         Ending end() {

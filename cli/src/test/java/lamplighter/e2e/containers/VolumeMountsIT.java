@@ -1,8 +1,10 @@
 package lamplighter.e2e.containers;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static lamplighter.e2e.Cluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -13,6 +15,7 @@ import java.util.List;
 import lamplighter.e2e.Daemon;
 import lamplighter.keeper.Counters;
 import lamplighter.keeper.FromKeeper;
+import lamplighter.runner.process.Program;
 import lamplighter.runner.run.Ending;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,18 +135,94 @@ class VolumeMountsIT {
         VolumeBox.Container frozen = volume.start("/data");
         try (Socket _ = beginToWait(frozen)) {
             box.lease(Duration.ofSeconds(1));
-            frozen.end();
-        }
+            await("it and its neighbour are frozen, not killed")
+                    .atMost(PATIENCE)
+                    .until(box::isFrozen);
+            ProcessHandle reader = reader();
+            long before = readCalls(reader);
+            box.bucket.setCut(false);
+            await("it runs no code, though its read can be answered")
+                    .during(Duration.ofSeconds(2))
+                    .atMost(PATIENCE)
+                    .until(() -> readCalls(reader) <= before + 1);
+            box.lease(Duration.ofHours(1));
 
-        await("the neighbour is frozen, not killed").atMost(PATIENCE).until(box::isFrozen);
-        box.bucket.setCut(false);
-        box.lease(Duration.ofHours(1));
-        assertThat(volume.start("/data").sh("md5sum -c /data/sum")).isEqualTo("/data/big: OK");
+            assertThat(frozen.sh("md5sum -c /data/sum")).isEqualTo("/data/big: OK");
+        }
+    }
+
+    @Test
+    void aStopsTimeStandsStillWhileItsRunWaitsForTheBucketAndAnEndlessReaderIsStillKilled() throws IOException {
+        VolumeBox.Volume volume = box.open("shop");
+        VolumeBox.Container writer = volume.start("/data");
+        writer.sh("head -c 8000000 /dev/urandom >/data/big");
+        writer.kill();
+        volume.close();
+        volume = box.open("shop");
+        volume.quotaBytes = 64 << 20;
+        VolumeBox.Container container = volume.start("/data");
+        container.sh("true");
+        box.bucket.setCut(true);
+
+        try (Socket _ = beginToWait(container)) {
+            container.askToStop();
+            await().during(Duration.ofSeconds(6)).atMost(PATIENCE).until(() -> !container.isGone());
+            box.bucket.setCut(false);
+
+            assertThat(container.end().outstayed()).isTrue();
+        }
+    }
+
+    private static ProcessHandle reader() {
+        return ProcessHandle.current()
+                .descendants()
+                .filter(process -> TestImages.sh("cat /proc/$1/comm || true", process.pid())
+                        .strip()
+                        .equals("dd"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static long readCalls(ProcessHandle process) {
+        return Long.parseLong(TestImages.sh("awk '/syscr/ {print $2}' /proc/$1/io", process.pid())
+                .strip());
+    }
+
+    @Test
+    void aKilledRunKeepsItsMountUntilItsMappedPagesAreWrittenBack() throws IOException {
+        assumeTrue(Program.find("gcc").isPresent(), "gcc is not installed");
+        TestImages.sh("umask 22; echo \"$2\" | gcc -static -x c -o $1/bin/mapper -", box.image, """
+                #include <fcntl.h>
+                #include <sys/mman.h>
+                #include <unistd.h>
+                int main(void) {
+                    int size = 32 << 20, file = open("/data/map", O_RDWR | O_CREAT, 0600);
+                    if (ftruncate(file, size)) return 1;
+                    char *pages = mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+                    for (int at = 0; at < size; at += 8192) pages[at] = 1;
+                    return write(1, "stored", 6) + pause();
+                }""");
+        VolumeBox.Volume volume = box.open("shop");
+        VolumeBox.Container container = volume.start("/data");
+        try (Socket mapper = container.begin("mapper")) {
+            assertThat(mapper.getInputStream().readNBytes(6)).asString().isEqualTo("stored");
+        }
+        ProcessHandle keeper = box.keeper().orElseThrow();
+
+        // So the order to unmount, if there were one, would come before nearly all of the pages.
+        Daemon.signal("STOP", List.of(keeper));
+        container.beginToKill();
+        sleepUninterruptibly(Duration.ofSeconds(1));
+        Daemon.signal("CONT", List.of(keeper));
+        container.end();
+
+        assertThat(volume.start("/data").sh("tr -d '\\0' </data/map | wc -c")).isEqualTo("4096");
     }
 
     /** Returns once a process of it is in a read that the keeper has taken and cannot answer. */
     private Socket beginToWait(VolumeBox.Container container) throws IOException {
-        Socket socket = container.begin("until false; do dd if=/data/big of=/dev/null bs=4096 iflag=direct; done");
+        Socket socket = container.begin(
+                "trap '' TERM; until false; do dd if=/data/big of=/dev/null bs=4096 iflag=direct; done");
         await().atMost(PATIENCE).until(() -> {
             box.loseCache();
             return container

@@ -3,7 +3,9 @@ package lamplighter.keeper.fuse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.loop.Syscalls;
@@ -42,7 +44,8 @@ public final class Session implements Loop.Source {
     private final Delays delays;
     private final Requests requests;
     private final ReadAhead readAhead;
-    private int waitingReads;
+    private final Set<Long> waitingReads = new HashSet<>();
+    private boolean failsReads;
     private boolean mayServe = true;
     private boolean isCallQueued;
     private int mayServeFirst;
@@ -78,7 +81,7 @@ public final class Session implements Loop.Source {
 
     @Override
     public int descriptor() {
-        mayServe = waitingReads < MOST_WAITING_READS && backing.hasRoom();
+        mayServe = waitingReads.size() < MOST_WAITING_READS && backing.hasRoom();
         isCallQueued &= !mayServe;
         delays.set(Delays.For.ROOM, isCallQueued);
         // With no room it still waits for the first call, since only from then on does the app wait.
@@ -108,6 +111,18 @@ public final class Session implements Loop.Source {
         while (served < most && !isClosed && serveOne() == Outcome.SERVED) {
             served++;
         }
+    }
+
+    /** For a run that has been killed. No process of it can use what it reads, and one that waits for the bucket could not die. */
+    public void failReads() {
+        failsReads = true;
+        for (long unique : waitingReads) {
+            try (var reply = Buffer.borrow()) {
+                reply.bytes().position(HEADER);
+                send(reply, unique, Errno.EIO.number());
+            }
+        }
+        waitingReads.clear();
     }
 
     /** Fails every call that waits, and every later one. So a process that could be neither frozen nor killed now can. */
@@ -215,16 +230,20 @@ public final class Session implements Loop.Source {
         if (missing.isEmpty()) {
             pieces.forEach(tree.data()::release);
             out.position(HEADER + data.limit());
+        } else if (failsReads) {
+            pieces.forEach(tree.data()::release);
+            throw new Refusal(Errno.EIO);
         } else {
             ByteBuffer held = ByteBuffer.allocate(data.limit()).put(0, data, 0, data.limit());
-            waitingReads++;
+            waitingReads.add(unique);
             backing.fetch(missing, held, () -> {
-                waitingReads--;
                 pieces.forEach(tree.data()::release);
                 backing.changed();
-                try (var reply = Buffer.borrow()) {
-                    reply.bytes().position(HEADER).put(held);
-                    send(reply, unique, 0);
+                if (waitingReads.remove(unique)) {
+                    try (var reply = Buffer.borrow()) {
+                        reply.bytes().position(HEADER).put(held);
+                        send(reply, unique, 0);
+                    }
                 }
             });
         }

@@ -19,7 +19,8 @@ public final class MountedVolume implements RunVolume {
     /** A mount that takes longer waits for the bucket or copies from the image, and that time is not the app's. */
     private static final Duration USUAL_MOUNT = Duration.ofMillis(100);
 
-    private static final Duration LOOK_GAP = Duration.ofMillis(250);
+    /** By then every process of a killed run has its signal, so none can see a call fail. */
+    private static final Duration AFTER_A_KILL = Duration.ofMillis(250);
 
     private final VolumeMount wanted;
     private final LiveRun live;
@@ -71,10 +72,12 @@ public final class MountedVolume implements RunVolume {
         };
         volumes.mount(order, mount);
         Runnable unmount = () -> volumes.unmount(order.handle(), mount);
-        live.whenKilled(() -> thread.after(LOOK_GAP, () -> {
+        live.whenKilled(() -> thread.after(AFTER_A_KILL, () -> {
             // An early run's volume saves nothing, so a process that waits for room in it would never die.
             if (counters.saved() < 0) {
                 unmount.run();
+            } else {
+                volumes.failReads(order.handle(), mount);
             }
         }));
         live.whenGone(unmount);

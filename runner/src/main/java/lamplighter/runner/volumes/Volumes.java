@@ -139,6 +139,15 @@ public final class Volumes {
         });
     }
 
+    /** Frees the killed processes that wait for a read. Those that write their mapped pages back go on. */
+    public void failReads(int handle, Mount mount) {
+        thread.execute(() -> {
+            if (mount.equals(current.get(handle))) {
+                tell(new ToKeeper.Unmount(handle, true));
+            }
+        });
+    }
+
     /** Kills the keeper, so that no save begins after the guard's seal, and no process of a run waits for it. */
     public void close(Runnable killed) {
         thread.execute(() -> {
