@@ -17,4 +17,13 @@ public record ExecPlace(ContainerSettings settings, NetworkNamespace sandbox, Me
     Process start(ExecCgroup cgroup, List<String> command) throws IOException {
         return Exec.start(settings, sandbox, cgroup, command);
     }
+
+    int statusOf(ExecCgroup cgroup, int runtimesStatus) {
+        return Exec.statusOf(runtimesStatus, sandbox, cgroup);
+    }
+
+    void remove(ExecCgroup cgroup) throws IOException, InterruptedException {
+        cgroup.remove();
+        Exec.clearUp(sandbox, cgroup);
+    }
 }

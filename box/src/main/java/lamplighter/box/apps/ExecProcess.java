@@ -43,19 +43,19 @@ final class ExecProcess {
                 }
                 cgroup = own;
             }
-            return follow(place.start(own, command), own.input(), output);
+            return place.statusOf(own, follow(place.start(own, command), own, output));
         } catch (ExecutionException
                 | UncheckedIOException
                 | OutOfMemoryError e) { // The last, if there is no room for a thread.
             throw new IOException(e.getMessage(), e);
         } finally {
-            own.remove();
+            place.remove(own);
         }
     }
 
-    private int follow(Process process, OutputStream stdin, Consumer<byte[]> output)
+    private int follow(Process process, ExecCgroup own, Consumer<byte[]> output)
             throws IOException, InterruptedException, ExecutionException {
-        Thread feeder = Thread.ofPlatform().daemon().name("exec-input").start(() -> feed(stdin));
+        Thread feeder = Thread.ofPlatform().daemon().name("exec-input").start(() -> feed(process, own));
         try {
             var errors = new FutureTask<>(() -> copy(process.getErrorStream(), ExecMessages.STDERR, output));
             Thread.ofPlatform().daemon().name("exec-errors").start(errors);
@@ -79,9 +79,13 @@ final class ExecProcess {
         return total;
     }
 
-    private void feed(OutputStream pipe) {
-        try (pipe) {
-            for (Input next = input.take(); next.bytes() != null; next = input.take()) {
+    private void feed(Process process, ExecCgroup own) {
+        try (OutputStream pipe = own.input()) {
+            Input next = input.take();
+            if (next.bytes() != null) {
+                own.prepareForInput(process);
+            }
+            for (; next.bytes() != null; next = input.take()) {
                 pipe.write(next.bytes());
                 pipe.flush();
                 next.taken().run();

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Runs a command in an app's container, with this standard input and output, and no terminal. It wakes the app.",
             "It goes through an edge's --admin, with a token of the scope exec.",
-            "It exits with the command's status, with 1 if the call is refused, and with 255 if the call is cut off."
+            "It exits with the command's status, with 127 if it cannot be started, with 1 if the call is refused, and with 255 if the call is cut off."
         },
         footer = "%nExample:%n  lamplighter apps exec shop -- sqlite3 /data/shop.db .dump > shop.sql")
 final class ExecCommand extends OperatorCommand {

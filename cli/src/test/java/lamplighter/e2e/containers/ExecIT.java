@@ -90,7 +90,8 @@ class ExecIT {
                         .out())
                 .isEqualTo("[][a b;&+%41][--help][\u00e9][hunter2]");
         var missing = cluster.sh(command() + " no-such-program");
-        assertThat(missing.exit()).isNotZero();
+        assertThat(missing.exit()).isEqualTo(127);
+        assertThat(cluster.sh(command() + " sh -c 'exit 255'").exit()).isEqualTo(255);
         assertThat(missing.err()).contains("no-such-program");
         assertThat(edge.log() + owner().log())
                 .contains(
@@ -98,6 +99,16 @@ class ExecIT {
                         "exec of 'printf' in app " + app,
                         "exited with status 7")
                 .doesNotContain("hunter2");
+    }
+
+    @Test
+    void aCommandMayLeaveItsInputUnread() {
+        String script = "read -r first; exec </dev/null; for i in 1 2 3 4 5; do sleep 0.1; echo $first; done";
+
+        var result = cluster.sh(command() + " sh -c '" + script + "' < <(yes)");
+
+        assertThat(result.out()).isEqualTo("y\n".repeat(5));
+        assertThat(result.exit()).isZero();
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import lamplighter.runner.linux.ProcessStat;
 import lamplighter.runner.process.ProcessGroups;
 import lamplighter.runner.run.Members;
 
@@ -16,10 +17,14 @@ import lamplighter.runner.run.Members;
 public final class ExecCgroup {
     private static final Duration LOOK_GAP = Duration.ofMillis(10);
 
+    /** The one that enters the sandbox, and its child, the runtime. */
+    private static final int CARRIERS = 2;
+
     private final Cgroup run;
     private final Cgroup own;
     private final ProcessGroups groups;
     private final ExecInput input;
+    private final SpareReaders spareReaders = new SpareReaders();
 
     /** @throws IOException also if the run is gone */
     public ExecCgroup(Members.OfCgroup members, int nice) throws IOException {
@@ -39,6 +44,19 @@ public final class ExecCgroup {
     /** In place of the process's own stream. */
     public OutputStream input() {
         return input;
+    }
+
+    /** Comes before the first byte of input. It waits until the runtime has made its pipes, which it does before any process. */
+    public void prepareForInput(Process spawned) throws InterruptedException {
+        while (spawned.isAlive() && own.processes().size() <= CARRIERS) {
+            Thread.sleep(LOOK_GAP);
+        }
+        ProcessStat.childrenOf(spawned.pid()).forEach(spareReaders::addFor);
+    }
+
+    /** No other command has had it. */
+    public String name() {
+        return own.name();
     }
 
     /** That of the run's enclosure. */
@@ -66,6 +84,7 @@ public final class ExecCgroup {
             Thread.sleep(LOOK_GAP);
             own.kill();
         }
+        spareReaders.close();
         input.discard();
     }
 }
