@@ -25,7 +25,7 @@ record EnvironmentDefaults(Map<String, String> environment, List<String> argumen
         }
         String value = environment.get(variable);
         // Picocli sets a switch to the opposite of its default, so one that is given must have none.
-        if (value == null || value.isEmpty() || arguments.contains(flag)) {
+        if (value == null || value.isEmpty() || isGiven(flag)) {
             return null;
         }
         return !option.typeInfo().isBoolean()
@@ -35,5 +35,10 @@ record EnvironmentDefaults(Map<String, String> environment, List<String> argumen
                     case "0", "no", "off" -> "false";
                     default -> value;
                 };
+    }
+
+    /** Nothing after {@code --} is a flag. */
+    private boolean isGiven(String flag) {
+        return arguments.stream().takeWhile(word -> !word.equals("--")).anyMatch(flag::equals);
     }
 }

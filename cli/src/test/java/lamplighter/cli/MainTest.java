@@ -75,6 +75,21 @@ class MainTest {
     }
 
     @Test
+    void aCommandsOwnWordsHideNoVariable() {
+        var variables = Map.of("LAMPLIGHTER_BUCKET", "s3://fleet", "LAMPLIGHTER_EXPECT_APP_ID", "id");
+        String[] args = {"apps", "exec", "shop", "--", "backup", "--bucket", "photos", "--expect-app-id"};
+
+        CommandSpec exec = commandLine(variables, args)
+                .parseArgs(args)
+                .subcommand()
+                .subcommand()
+                .commandSpec();
+
+        assertThat(exec.findOption("--expect-app-id").<String>getValue()).isEqualTo("id");
+        assertThat(exec.findOption("--bucket").<Object>getValue()).asString().contains("fleet");
+    }
+
+    @Test
     void whatABoxTellsItsAppIsNoFlag() {
         assertThat(appGiven(Map.of("LAMPLIGHTER_APP", "shop"))).isEqualTo("shop");
         assertThat(appGiven(Map.of("LAMPLIGHTER_APP", "signup", "LAMPLIGHTER_BOX", "box-1")))
