@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * It ends in at most one callback. The first wait has no time limit here, since its {@link Start} has one.
  */
 final class ListenWait {
-    private static final Duration RELISTEN_TIMEOUT = Duration.ofSeconds(2);
-
     /** A start is polled after this share of the time that it has taken so far, which bounds what polling adds. */
     private static final int POLLS_PER_AGE = 16;
 
@@ -105,7 +103,6 @@ final class ListenWait {
         if (age.compareTo(host.startTimeout()) < 0 && app.hasRepliesToFinish() && !listens) {
             finishingAt = traffic.now();
         }
-        Duration limit = listens ? ReadyCheck.PATIENCE : RELISTEN_TIMEOUT;
         if (isReady) {
             cancel();
             app.ready();
@@ -113,7 +110,7 @@ final class ListenWait {
             traffic.after(LONGEST_POLL, this::poll);
         } else if (wasReady
                 && since.orLater(finishingAt)
-                        .plus(limit)
+                        .plus(ReadyCheck.PATIENCE)
                         .plus(app.waitedForVolume())
                         .isBefore(traffic.now())) {
             cancel();
