@@ -6,20 +6,30 @@ import com.google.common.io.BaseEncoding;
 import java.util.Optional;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.OutputLine;
 import lamplighter.protocol.state.link.OutputQuery;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a reader has come in one app's output: the box, generation, position and kind of its last line. It holds all that an edge needs, so
  * any edge takes it.
  *
  * @param slotGeneration up to this generation of that slot, the reader has missed no owner without being told
+ * @param move the {@link #lastMoveOf} the app by then, since it may leave that slot and return. Null from an edge of 0.7.0.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"app", "box", "generation", "position", "kind", "slot", "slotGeneration"})
+@JsonPropertyOrder({"app", "box", "generation", "position", "kind", "slot", "slotGeneration", "move"})
 public record LogCursor(
-        AppId app, String box, long generation, long position, OutputLine.Kind kind, int slot, long slotGeneration) {
+        AppId app,
+        String box,
+        long generation,
+        long position,
+        OutputLine.Kind kind,
+        int slot,
+        long slotGeneration,
+        @Nullable Long move) {
     private static final int NO_SLOT = -1;
 
     public LogCursor {
@@ -28,7 +38,7 @@ public record LogCursor(
 
     /** Before the app's first line. */
     public static LogCursor start(AppId app) {
-        return new LogCursor(app, "none", 0, 0, OutputLine.Kind.LEFT, NO_SLOT, 0);
+        return new LogCursor(app, "none", 0, 0, OutputLine.Kind.LEFT, NO_SLOT, 0, null);
     }
 
     public static LogCursor parse(String text) {
@@ -52,10 +62,26 @@ public record LogCursor(
     }
 
     LogCursor after(String linesBox, OutputLine line) {
-        return new LogCursor(app, linesBox, line.generation(), line.position(), line.kind(), slot, slotGeneration);
+        return new LogCursor(
+                app, linesBox, line.generation(), line.position(), line.kind(), slot, slotGeneration, move);
     }
 
-    LogCursor knowingOwnersUpTo(int presentSlot, long presentGeneration) {
-        return new LogCursor(app, box, generation, position, kind, presentSlot, presentGeneration);
+    LogCursor knowingOwnersUpTo(AppRow row, long presentGeneration) {
+        return new LogCursor(app, box, generation, position, kind, row.slot(), presentGeneration, lastMoveOf(row));
+    }
+
+    /** False for a new reader, until it has caught up. */
+    boolean knowsOwners() {
+        return slot != NO_SLOT;
+    }
+
+    /** Whether the app has had no other slot since, so that the slot's generation counts all its owners. */
+    boolean countsOwnersOf(AppRow row) {
+        return slot == row.slot() && (move == null || move == lastMoveOf(row));
+    }
+
+    private static long lastMoveOf(AppRow row) {
+        AppRow.Move last = row.move();
+        return last == null ? 0 : last.began();
     }
 }

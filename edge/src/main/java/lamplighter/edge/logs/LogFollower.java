@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogFollower {
     private static final Duration LOOK_GAP = Duration.ofMillis(25);
+    private static final String UNKNOWN_OWNERS = "lines may be missing, since another box may have had the app";
 
     private final LogSources fleet;
     private final FormerBoxes former;
@@ -80,12 +81,16 @@ public final class LogFollower {
         }
         return page.more() || owner == null || hidesOwners(app, owner, page.cursor())
                 ? page
-                : new Page(page.entries(), page.cursor().knowingOwnersUpTo(app.slot(), owner.generation()), false);
+                : new Page(page.entries(), page.cursor().knowingOwnersUpTo(app, owner.generation()), false);
     }
 
     /** A gap for them can be put only before a line, and there has been none since. */
     private static boolean hidesOwners(AppRow app, Holder owner, LogCursor cursor) {
-        return cursor.slot() == app.slot() && owner.generation() > cursor.slotGeneration() + 1;
+        if (cursor.countsOwnersOf(app)) {
+            return owner.generation() > cursor.slotGeneration() + 1;
+        }
+        return cursor.knowsOwners()
+                && (cursor.hasLeft() || !cursor.box().equals(owner.member().box()));
     }
 
     private List<FormerBoxes.Stay> staysAfter(LogCursor cursor) {
@@ -201,16 +206,19 @@ public final class LogFollower {
                     }
                 }
             }
-            if (owner == null || cursor.slot() != app.slot()) {
+            boolean skipsGenerations = next.generation() > cursor.generation() + passed + 1;
+            if (owner == null || !cursor.countsOwnersOf(app)) {
+                if (cursor.knowsOwners() && skipsGenerations) {
+                    entries.add(next.gap(UNKNOWN_OWNERS));
+                }
                 return;
             }
             // A box that has died has told of no stay. But each owner has raised the slot's generation.
-            if (owner.generation() - cursor.slotGeneration() > known + 1
-                    && next.generation() > cursor.generation() + passed + 1) {
-                entries.add(next.gap("lines may be missing, since another box may have had the app"));
-                cursor = cursor.knowingOwnersUpTo(app.slot(), owner.generation());
+            if (owner.generation() - cursor.slotGeneration() > known + 1 && skipsGenerations) {
+                entries.add(next.gap(UNKNOWN_OWNERS));
+                cursor = cursor.knowingOwnersUpTo(app, owner.generation());
             } else {
-                cursor = cursor.knowingOwnersUpTo(app.slot(), cursor.slotGeneration() + passed + 1);
+                cursor = cursor.knowingOwnersUpTo(app, cursor.slotGeneration() + passed + 1);
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.Router;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -34,15 +35,25 @@ public final class FakeBoxes implements LogSources {
     final Set<String> silent = new HashSet<>();
 
     long version = 1;
+    AppRow row = APP;
 
     private final Map<String, List<OutputLine>> kept = new HashMap<>();
     private volatile @Nullable String owner;
     private long generation;
     private long position;
+    private long slotsLag;
 
     void claim(String box) {
         generation++;
         owner = box;
+    }
+
+    /** The app's generation goes on rising, and that of its new slot may be any. */
+    void changeSlot(int slot, long slotsGeneration) {
+        long began = row.version() + 1;
+        var move = new AppRow.Move(slot, began, began, new StoreTime(0));
+        row = new AppRow(APP.name(), APP.id(), slot, 0, AppRow.Status.LIVE, move, began);
+        slotsLag = generation - slotsGeneration;
     }
 
     void write(Kind kind, String text) {
@@ -74,7 +85,7 @@ public final class FakeBoxes implements LogSources {
 
     @Override
     public @Nullable AppRow app(String name) {
-        return name.equals(APP.name()) ? APP : null;
+        return name.equals(APP.name()) ? row : null;
     }
 
     @Override
@@ -83,7 +94,8 @@ public final class FakeBoxes implements LogSources {
         return box == null
                 ? null
                 : new Router.Holder(
-                        new Member(1, "i", 1, new Profile(box, "p", "h:1", "k", 1, "v"), BoxState.SERVING), generation);
+                        new Member(1, "i", 1, new Profile(box, "p", "h:1", "k", 1, "v"), BoxState.SERVING),
+                        generation - slotsLag);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package lamplighter.edge.logs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static lamplighter.edge.logs.FakeBoxes.APP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.io.BaseEncoding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,8 @@ import lamplighter.protocol.state.link.OutputLine.Kind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LogFollowerTest {
@@ -29,7 +33,7 @@ class LogFollowerTest {
         var entries = new ArrayList<LogEntry>();
         LogFollower.Page page;
         do {
-            page = follower.read(APP, cursor, Duration.ZERO);
+            page = follower.read(boxes.row, cursor, Duration.ZERO);
             entries.addAll(page.entries());
             cursor = LogCursor.parse(page.cursor().text());
         } while (page.more());
@@ -95,6 +99,44 @@ class LogFollowerTest {
         boxes.handTo("c");
         boxes.run("5");
         assertThat(read()).isEqualTo("5");
+    }
+
+    /** In slot 7 the app is back where the reader last saw it. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8})
+    void soIsOneAfterAChangeOfSlot(int lastSlot) throws Exception {
+        boxes.run("1");
+        assertThat(read()).isEqualTo("1");
+        boxes.handTo("b");
+        boxes.changeSlot(8, 1);
+        boxes.run("2");
+        boxes.loseOwner();
+        boxes.claim("a");
+        boxes.changeSlot(lastSlot, 1);
+        assertThat(read()).isEmpty();
+        boxes.run("3");
+        assertThat(read()).isEqualTo("GAP 3");
+        boxes.handTo("c");
+        boxes.run("4");
+        assertThat(read()).isEqualTo("4");
+    }
+
+    @Test
+    void aChangeOfSlotThatSkipsNoGenerationIsNoGap() throws Exception {
+        boxes.run("1");
+        assertThat(read()).isEqualTo("1");
+        boxes.handTo("b");
+        boxes.changeSlot(8, 30);
+        boxes.run("2");
+        assertThat(read()).isEqualTo("2");
+    }
+
+    @Test
+    void aCursorOfRelease070IsTaken() throws Exception {
+        boxes.run("1", "2");
+        String old = "[\"%s\",\"a\",1,2,\"STDOUT\",7,1]".formatted(APP.id().text());
+        cursor = LogCursor.parse(BaseEncoding.base64Url().encode(old.getBytes(UTF_8)));
+        assertThat(read()).isEqualTo("2");
     }
 
     @Test
