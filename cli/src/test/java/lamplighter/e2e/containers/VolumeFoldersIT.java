@@ -90,6 +90,20 @@ class VolumeFoldersIT {
         assertThat(exec("shop", "cat /app/data/note")).isEqualTo("kept");
     }
 
+    @Test
+    void theWritesOfADeployThatHasSentAPacketStay() {
+        cluster.ok("apps", "create", "caller", "image=" + layout + ":one");
+        cluster.ok("hosts", "add", "caller.example", "--app", "caller");
+        exec("caller", "echo old >/app/data/note");
+        String script = "echo new >/app/data/note; read _ router </etc/resolv.conf;"
+                + " until busybox nc -w 1 $router 53 </dev/null; do :; done; exit 3";
+
+        assertThat(cluster.run("apps", "deploy", "caller", "command=sh -c '" + script + "'")
+                        .err())
+                .contains("exited with status 3", "its writes to the volume stay", "snapshot deploy-2-");
+        assertThat(exec("caller", "cat /app/data/note")).isEqualTo("new");
+    }
+
     private String exec(String app, String script) {
         String hostname = app.endsWith(".example") ? app : app + ".example";
         await().atMost(Cluster.PATIENCE)
