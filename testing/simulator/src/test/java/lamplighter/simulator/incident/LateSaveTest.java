@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
@@ -48,6 +49,18 @@ class LateSaveTest extends Incident {
         runUntil(drain::isOver);
         assertThat(drain.succeeded()).isTrue();
         assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    void aBoxThatIsAskedToStopInAnOutageWaitsForTheBucket() {
+        var exited = new CompletableFuture<Void>();
+        fleet.store().goAway(seconds(55), true);
+        box.terminate(() -> exited.complete(null));
+        runFor(50);
+        assertThat(exited).isNotDone();
+
+        runUntil(exited::isDone);
+        assertThat(box.agent().box().drainFinished()).isTrue();
     }
 
     @Test
