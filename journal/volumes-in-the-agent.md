@@ -23,7 +23,7 @@ gets no visitor until its verdict is in the bucket.
 ## No new phase
 
 A volume is opened in `Reading`. A run counts as gone only once its last save has landed, so `Stopping` covers that. Everything that waits for a run to go, which is a release, an eviction, a deploy
-and a job's result, then waits for the save with no code of its own, and a slot is still `RETIRING` meanwhile. The wait ends after 20 s. What is unsaved then was never confirmed, so a release may drop it.
+and a job's result, then waits for the save with no code of its own, and a slot is still `RETIRING` meanwhile. At first the wait ended after 20 s, since what was unsaved then had never been confirmed. That lost what apps write as they stop, so [it has no limit now](waiting-for-volumes.md).
 
 ## The gate
 

@@ -9,7 +9,7 @@ another through it. Times were taken while other work loaded the machine's 32 co
 |---|---|---|---|
 | Output after the keeper's death | The volume's thread owns a robust futex in the counters' page | The guard kills the run, and tells the agent | The app's calls fail at once, and it could answer 200 from an empty folder before either had heard. The kernel marks the futex before it closes the device, for one more load in the gate. |
 | A hang | A ping each second. Eight unanswered, or a volume's thread in one step for thirty, and the guard kills the keeper. | Ending one volume | Only the volume's own thread can close its device safely. Pings are counted, not timed, so a pause of the machine kills nothing. |
-| A process that waits for the keeper | An unmount when the run is gone, or 250 ms after its kill | An unmount with the kill | A dying process writes its mapped pages back, as it would to a disk. |
+| A process that waits for the keeper | An unmount when the run is gone. After a kill, only its waiting reads are failed. | An unmount with the kill, or [250 ms after it](waiting-for-volumes.md) | A dying process writes its mapped pages back, as it would to a disk. |
 | An unmount that nobody ordered | It ends nothing | It ends the run | It means that the last process has gone, and would race with the exit status for the run's ending. |
 | Naming the sandbox | Descriptors that the guard holds | `/proc/PID/ns/mnt` | A killed sandbox's id could pass to another customer's before the keeper used it. |
 | What a folder begins with | The sandbox's own root file system, before the runtime starts | The image store | It is already merged, and `RESOLVE_IN_ROOT` follows its links as the container would. |

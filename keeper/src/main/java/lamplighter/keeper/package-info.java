@@ -42,8 +42,8 @@
  *   <li><b>Seal off early runs.</b> Hold the volume until the run is adopted, and abandon it if the run is lost. Its mount works, but
  *       saves nothing, and its writes stall after 16 MiB. If the opening finds the volume changed, it ends as {@code OUTDATED}: kill the
  *       run, and load the volume again.
- *   <li><b>Unmount after each kill.</b> A process that waits for the keeper can be neither frozen nor killed until it is answered or
- *       the mount is ended. Killing the keeper ends all its mounts.
+ *   <li><b>Unmount once the run is gone.</b> A killed process still writes its mapped pages back. One that waits for the keeper can be
+ *       neither frozen nor killed until it is answered, so after a kill have its waiting reads failed.
  *   <li><b>Own the mount point.</b> Mount before the runtime starts, in a namespace that ends with the run. The keeper leaves a dead mount
  *       there. The folder {@code /data} is then {@code PATH/data}, and no part of that is a link. Bind those, and never show the app {@code
  *       PATH} itself.
