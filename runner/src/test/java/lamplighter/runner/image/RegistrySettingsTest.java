@@ -96,10 +96,11 @@ class RegistrySettingsTest {
         }
     }
 
+    /** The address leads to this machine, but is not one of loopback. */
     @Test
     void neitherATagNorALoginIsFollowedOutOfTls() {
-        FakeRegistry.Handler away =
-                request -> request.reply(307, "", "Location: http://registry.invalid" + request.path());
+        FakeRegistry.Handler away = request -> request.reply(
+                307, "", "Location: http://" + other.host().replace("127.0.0.1", "0.0.0.0") + request.path());
         registry.handler = away;
         assertThatThrownBy(() -> fetcher.lookUp(registry.ref("shop", "app"))).hasMessageContaining("without TLS");
 
