@@ -115,6 +115,28 @@ class FaultsTest extends WithMachine {
     }
 
     @Test
+    void manyReadsThatWaitForTheBucketHoldUpNoOtherRead() {
+        TestVolume owner = machine.open("shop").mount();
+        String sum = owner.run("for i in $(seq 100); do head -c 20000 /dev/urandom >cold$i; done; cat cold* | sha1sum");
+        owner.run("head -c 2000000 /dev/urandom >filler");
+        owner.close();
+        TestVolume volume = machine.open("shop").mount();
+        volume.run("echo warm >warm");
+        bucket.hold(OBJECT_GET);
+        machine.loseCache();
+
+        var readers = volume.start("""
+                for file in cold*; do cat $file >~/$file & pids="$pids $!"; done
+                for pid in $pids; do until grep -qsv '^[^)]*) [RS]' /proc/$pid/stat || [ ! -e /proc/$pid ]; do sleep 0.01; done; done
+                cat warm; wait; cat ~/cold* | sha1sum
+                """);
+
+        Machine.await("it has read the other file", () -> readers.printed().contains("warm"));
+        bucket.release();
+        assertThat(readers.result()).endsWith(sum);
+    }
+
+    @Test
     void aWriterThatOutrunsTheBucketWaitsAloneAndLosesNothing() {
         TestVolume greedy = machine.open("greedy").mount();
         bucket.hold(request -> request.startsWith("PUT volumes/greedy/"));

@@ -3,6 +3,8 @@ package lamplighter.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.volume.tree.Quota;
@@ -31,6 +33,40 @@ class MappedStoresTest extends WithMachine {
 
         volume.gate();
 
+        assertThat(heirSees()).isEqualTo("new");
+    }
+
+    @Test
+    void soDoesAPacket() throws IOException {
+        Path home = machine.sandbox.home;
+        Path root = Files.createDirectory(machine.folder.resolve("mount"));
+        Sandbox.Script app = machine.sandbox.start(home, """
+                mkfifo go
+                exec unshare --net sh -ec '
+                ip link add near type veth peer far; ip address add 192.0.2.1/24 dev near; ip link set near up; ip link set far up
+                echo $$; cat go; cd %s/data
+                python3 -c "import mmap, os, signal, socket; $0; socket.socket(type=socket.SOCK_DGRAM).sendto(m, $1); signal.pause()"
+                ' "%s" "('192.0.2.2', 9)"
+                """.formatted(root, MAP + "m[:3] = b'new'"));
+        Machine.await("it has a network", () -> !app.printed().isEmpty());
+        TestVolume volume = machine.open("shop").mount();
+        volume.run("printf old >a");
+        volume.unmount();
+        volume.send(new ToKeeper.Mount(
+                volume.handle,
+                machine.sandbox.namespace(),
+                "/proc/" + Long.parseLong(app.printed()) + "/ns/net",
+                root.toString(),
+                machine.sandbox.ids,
+                volume.folders,
+                volume.user,
+                volume.quota,
+                volume.lazy));
+        volume.next(FromKeeper.Mounted.class);
+
+        machine.sandbox.run(": >go");
+
+        volume.awaitSaved(volume.next(FromKeeper.Wanted.class).changes());
         assertThat(heirSees()).isEqualTo("new");
     }
 

@@ -3,6 +3,8 @@ package lamplighter.keeper.fuse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +24,11 @@ import lamplighter.volume.tree.Tree;
  * request numbers, and would take a late reply for its own. So only this object knows the descriptor, and it sends nothing once closed.
  */
 public final class Session implements Loop.Source {
-    /** Each holds up to 128 KiB. At the bound, the volume's calls wait in the kernel. */
+    /** Each holds up to 128 KiB. Further reads that need the bucket are put off, and hold only their requests. */
     private static final int MOST_WAITING_READS = 64;
+
+    /** At this bound, all the volume's calls wait in the kernel. */
+    private static final int MOST_PUT_OFF_READS = 4096;
 
     /** More than the kernel has queued for an app that has exited, and an end if one still runs. */
     private static final int MOST_LAST_REQUESTS = 256;
@@ -45,6 +50,7 @@ public final class Session implements Loop.Source {
     private final Requests requests;
     private final ReadAhead readAhead;
     private final Set<Long> waitingReads = new HashSet<>();
+    private final Deque<ByteBuffer> putOffReads = new ArrayDeque<>();
     private boolean failsReads;
     private boolean mayServe = true;
     private boolean isCallQueued;
@@ -81,7 +87,7 @@ public final class Session implements Loop.Source {
 
     @Override
     public int descriptor() {
-        mayServe = waitingReads.size() < MOST_WAITING_READS && backing.hasRoom();
+        mayServe = putOffReads.size() < MOST_PUT_OFF_READS && backing.hasRoom();
         isCallQueued &= !mayServe;
         delays.set(Delays.For.ROOM, isCallQueued);
         // With no room it still waits for the first call, since only from then on does the app wait.
@@ -123,6 +129,7 @@ public final class Session implements Loop.Source {
             }
         }
         waitingReads.clear();
+        resumeReads();
     }
 
     /** Fails every call that waits, and every later one. So a process that could be neither frozen nor killed now can. */
@@ -233,12 +240,19 @@ public final class Session implements Loop.Source {
         } else if (failsReads) {
             pieces.forEach(tree.data()::release);
             throw new Refusal(Errno.EIO);
+        } else if (waitingReads.size() >= MOST_WAITING_READS) {
+            pieces.forEach(tree.data()::release);
+            putOffReads.add(ByteBuffer.allocate(in.limit()).order(in.order()).put(0, in, 0, in.limit()));
+            return false;
         } else {
             ByteBuffer held = ByteBuffer.allocate(data.limit()).put(0, data, 0, data.limit());
             waitingReads.add(unique);
             backing.fetch(missing, held, () -> {
                 pieces.forEach(tree.data()::release);
                 backing.changed();
+                if (!putOffReads.isEmpty()) {
+                    loop.execute(this::resumeReads);
+                }
                 if (waitingReads.remove(unique)) {
                     try (var reply = Buffer.borrow()) {
                         reply.bytes().position(HEADER).put(held);
@@ -249,6 +263,12 @@ public final class Session implements Loop.Source {
         }
         readAhead.read(file, offset, data.limit());
         return missing.isEmpty();
+    }
+
+    private void resumeReads() {
+        while (!isClosed && waitingReads.size() < MOST_WAITING_READS && !putOffReads.isEmpty()) {
+            serve(putOffReads.remove());
+        }
     }
 
     /** Sends the buffer up to its position. */
