@@ -92,6 +92,6 @@ A campaign at 1ac2b570 failed twice, both times during a `cluster move`.
 |---|---|---|---|
 | 93004222 | `NoCrash` | [A late box wrote its beat over the frozen one in a move.](bugs/seed-93004222-beat-thaws-in-the-source.md) | 9b886861. The seed passes. |
 | 93106238 | `GenerationsRise` | [A binding that a move's target lost was copied again.](bugs/seed-93106238-lost-binding-is-copied-again.md) | 5464b094. The seed passes. No campaign has run since. |
-| 93108172 | `RollbackHalts` | The store lost everything and was recovered, and then restarted with its older disk. The edge reported that the catalog had gone back, and that the bucket held another cluster. Boxes that had restarted remembered nothing, and one would still serve 23 s later. | **Open, and only read, not traced.** An edge probably cannot halt a fleet that it takes for another's. It has no test or known issue yet. |
+| 93108172 | `RollbackHalts` | The store lost everything and was recovered, and then restarted with its older disk. The edge reported that the catalog had gone back, and that the bucket held another cluster. Boxes that had restarted remembered nothing, and one would still serve 23 s later. | [Fixed after the release.](bugs/seed-93108172-old-disk-has-another-id.md) |
 
 Neither fix has had a second reader.

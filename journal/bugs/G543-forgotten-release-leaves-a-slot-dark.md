@@ -1,4 +1,4 @@
-# G543: a release that the store forgot left its slot dark (narrowed)
+# G543: a release that the store forgot left its slot dark (fixed)
 
 **Found by** an independent test of the fix for [K58](K58-undone-claim-is-made-twice.md), with real processes: `forgotten-handover-leaves-a-slot-dark`.
 
@@ -10,7 +10,11 @@
 
 **Cost.** One read in 20 s while a handover is that late.
 
-**What is left.** A beat tells of a release for 60 s, so an heir that first reads the binding more than about 40 s after it still finds no proof.
-The former owner could go on stating the sequence until it has seen a later claim. That takes a read in every handover, and was not tried for lack of time.
+**What that left.** A beat told of a release for 60 s, so an heir that first read the binding more than about 40 s after it found no proof.
 
-**Tests.** In `RollbackTest`: `anHeirFindsOutThatAReleaseWasForgotten`. `evenOnceNoBeatTellsOfThatRelease` is expected to fail.
+**The rest of the fix.** The former owner states the sequence until it has seen a later claim (`FormerSlots`). It reads the binding 60 s after the slot has left, and every 60 s until then. That read shows
+a forgotten release too, so no heir is needed. An upgrade in place passes those slots on. To state every former slot for good would need no read, but the first box of a fleet may have held all of them.
+
+That costs at most one read for each handover, a minute later, and one a minute while a slot stays unclaimed. A failover has no former owner, and costs nothing.
+
+**Tests.** In `RollbackTest`: `anHeirFindsOutThatAReleaseWasForgotten`, `evenOnceNoBeatTellsOfThatRelease` and `andThoughTheFormerOwnerIsUpgradedInPlace`.

@@ -286,7 +286,7 @@ final class BoxOptions {
         var pages = new PageFiles(data.resolve("pages"), PageFiles.USUAL_BYTES);
         var agent = new Agent(
                 settings(), identity, traffic, guard, kind, remembered, new LogbookFile(data, Path.of("/")), pages);
-        var _ = agent.acting.thenRun(pages::clear);
+        var _ = agent.acting.thenRun(pages::inherit);
         agent.node.onMove(remembered::follow);
         agent.serveAdmin(server);
         healthCommand()

@@ -1,7 +1,9 @@
 package lamplighter.box;
 
 import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.BaseEncoding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -38,7 +40,9 @@ final class PageFiles implements PageCache {
 
     private static final Duration REST_AFTER_FAILURE = Duration.ofMinutes(1);
 
-    /** Files are numbered, so that no key from the bucket becomes a path. */
+    /** A file's name is its key in this code, so that no key from the bucket becomes a path. */
+    private static final BaseEncoding NAMES = BaseEncoding.base32().omitPadding();
+
     private record Copy(Path file, int bytes) {}
 
     private final Executor thread = Executors.newSingleThreadExecutor(
@@ -49,7 +53,6 @@ final class PageFiles implements PageCache {
     private final AtomicLong kept = new AtomicLong();
     private final AtomicLong unwritten = new AtomicLong();
     private volatile LocalTick restsUntil = LocalTick.LONG_AGO;
-    private long lastFile;
 
     PageFiles(Path folder, long mostBytes) {
         this.folder = folder;
@@ -57,8 +60,13 @@ final class PageFiles implements PageCache {
     }
 
     /** Before its first use, and once no earlier agent uses the folder. */
-    void clear() {
-        thread.execute(this::empty);
+    void inherit() {
+        thread.execute(this::list);
+    }
+
+    @Override
+    public void keys(Consumer<List<String>> reply) {
+        thread.execute(() -> reply.accept(List.copyOf(copies.keySet())));
     }
 
     @Override
@@ -81,7 +89,7 @@ final class PageFiles implements PageCache {
             unwritten.addAndGet(body.length);
             thread.execute(() -> {
                 drop(key); // It may be corrupt.
-                copies.computeIfAbsent(key, _ -> write(body));
+                copies.computeIfAbsent(key, _ -> write(key, body));
                 unwritten.addAndGet(-body.length);
             });
         }
@@ -97,13 +105,26 @@ final class PageFiles implements PageCache {
                 .forEach(this::drop));
     }
 
-    private void empty() {
+    private void list() {
         try (var files = Files.list(folder)) {
-            files.forEach(this::delete);
+            files.forEach(this::adopt);
         } catch (NoSuchFileException _) {
             // It is made for the first page.
         } catch (IOException e) {
             rest(e);
+        }
+    }
+
+    /** The files of 0.7.0 were numbered, and do not say whose they are. */
+    private void adopt(Path file) {
+        String name = file.getFileName().toString();
+        String key = NAMES.canDecode(name) ? new String(NAMES.decode(name), UTF_8) : "";
+        if (StatePage.isKey(key)) {
+            int bytes = (int) file.toFile().length();
+            copies.put(key, new Copy(file, bytes));
+            kept.addAndGet(bytes);
+        } else {
+            delete(file);
         }
     }
 
@@ -117,8 +138,8 @@ final class PageFiles implements PageCache {
         }
     }
 
-    private @Nullable Copy write(byte[] body) {
-        Path file = folder.resolve(Long.toString(++lastFile));
+    private @Nullable Copy write(String key, byte[] body) {
+        Path file = folder.resolve(NAMES.encode(key.getBytes(UTF_8)));
         try {
             // The pages hold every app's state, which no app's user may read.
             Files.createDirectories(folder, DurableFiles.PRIVATE_FOLDER);

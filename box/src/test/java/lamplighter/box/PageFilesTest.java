@@ -25,7 +25,7 @@ class PageFilesTest {
     void itKeepsNoMoreThanItsShareAndDropsOneSlotsPagesAtATime() throws Exception {
         Path leftover = Files.createFile(folder.resolve("99"));
         var pages = new PageFiles(folder, 3L * BODY.length);
-        pages.clear();
+        pages.inherit();
         for (String key : List.of(FIRST, SECOND, OTHER_SLOTS)) {
             pages.put(key, BODY);
             eventually("it is kept", () -> Arrays.equals(read(pages, key), BODY));
@@ -40,6 +40,23 @@ class PageFilesTest {
         assertThat(read(pages, SECOND)).isEqualTo(BODY);
         assertThat(read(pages, OTHER_SLOTS)).isEqualTo(BODY);
         assertThat(leftover).doesNotExist();
+    }
+
+    @Test
+    void theNextAgentInheritsTheCopiesAndTheirRoom() {
+        String key = StatePage.prefix(1) + "2-3-0123456789abcdef";
+        var last = new PageFiles(folder, BODY.length);
+        last.put(key, BODY);
+        assertThat(read(last, key)).isEqualTo(BODY);
+
+        var next = new PageFiles(folder, BODY.length);
+        next.inherit();
+
+        var keys = new CompletableFuture<List<String>>();
+        next.keys(keys::complete);
+        assertThat(keys.join()).containsExactly(key);
+        assertThat(next.isFull()).isTrue();
+        assertThat(read(next, key)).isEqualTo(BODY);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package lamplighter.protocol;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,6 +16,11 @@ final class CacheInMemory implements PageCache {
     @Override
     public void get(String key, Consumer<byte @Nullable []> reply) {
         reply.accept(pages.get(key));
+    }
+
+    @Override
+    public void keys(Consumer<List<String>> reply) {
+        reply.accept(List.copyOf(pages.keySet()));
     }
 
     @Override

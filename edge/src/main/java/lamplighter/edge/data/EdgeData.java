@@ -20,6 +20,7 @@ import lamplighter.node.LatestWriter;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -138,8 +139,18 @@ public final class EdgeData implements EdgeDisk, Closeable {
     }
 
     @Override
-    public void keep(@Nullable Kept kept) {
+    public void keep(Kept kept) {
         routes.keep(kept);
+    }
+
+    @Override
+    public void discard(@Nullable DamageReport proof) {
+        routes.discard(proof);
+    }
+
+    @Override
+    public Optional<DamageReport> lastFound() {
+        return routes.damage();
     }
 
     @Override

@@ -27,6 +27,7 @@ import lamplighter.protocol.state.catalog.Page;
 import lamplighter.protocol.state.catalog.PageRef;
 import lamplighter.protocol.state.catalog.Range;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class RouteFiles implements AutoCloseable {
     private final Path folder;
     private final Path rosterFile;
     private final Path catalogFile;
+    private final Path damageFile;
     private final BucketLabel label;
     private final LatestWriter writer;
     private final CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
@@ -59,6 +61,7 @@ final class RouteFiles implements AutoCloseable {
         this.folder = folder;
         rosterFile = folder.resolve("roster.json");
         catalogFile = folder.resolve("catalog.json");
+        damageFile = folder.resolve("damage.json");
         label = new BucketLabel(folder.resolve("bucket.json"), bucket);
         writer = new LatestWriter("routes", folder, EdgeData.IF_UNWRITTEN);
     }
@@ -87,22 +90,42 @@ final class RouteFiles implements AutoCloseable {
         }
     }
 
-    void keep(@Nullable Kept routes) {
+    void keep(Kept routes) {
         latest = routes;
         writer.submit(() -> {
-            if (!mayWrite.join()) {
-                return;
-            }
-            Kept before = written;
-            written = null;
-            if (routes == null) {
-                Files.deleteIfExists(rosterFile);
-            } else {
+            if (mayWrite.join()) {
+                Kept before = written;
+                written = null;
                 write(routes, before);
                 written = routes;
                 Uninterruptibles.sleepUninterruptibly(REST);
             }
         });
+    }
+
+    void discard(@Nullable DamageReport proof) {
+        latest = null;
+        writer.submit(() -> {
+            if (mayWrite.join()) {
+                written = null;
+                if (proof != null) {
+                    takeFolder();
+                    CheckedFile.write(damageFile, proof);
+                }
+                Files.deleteIfExists(rosterFile);
+            }
+        });
+    }
+
+    /** Empty unless it is whole, and labelled as this bucket's. */
+    Optional<DamageReport> damage() {
+        try {
+            return label.origin() == BucketLabel.Origin.THIS_BUCKET
+                    ? Optional.of(CheckedFile.read(damageFile, DamageReport.class))
+                    : Optional.empty();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** @param ranHere as for {@link #startWriting} */
@@ -151,12 +174,17 @@ final class RouteFiles implements AutoCloseable {
         writer.close();
     }
 
-    private void write(Kept routes, @Nullable Kept before) throws IOException {
+    private void takeFolder() throws IOException {
         Files.createDirectories(folder);
         if (areOfAnotherBucket()) {
             Files.deleteIfExists(rosterFile);
+            Files.deleteIfExists(damageFile);
         }
         label.write();
+    }
+
+    private void write(Kept routes, @Nullable Kept before) throws IOException {
+        takeFolder();
         Catalog catalog = routes.catalog();
         if (before == null
                 || before.recoveredUpTo() != routes.recoveredUpTo()

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.state.move.BucketAddress;
+import lamplighter.protocol.state.roster.DamageReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,20 @@ class EdgeDataTest {
                 FLEET,
                 data -> assertThat(data.lastSeen()).contains(kept.head().position()));
         run("third", OTHER, data -> assertThat(data.lastSeen()).isEmpty());
+    }
+
+    @Test
+    void itKeepsProofAgainstItsOwnBucketUntilItHasRoutesAgain() throws IOException {
+        var proof = new DamageReport("cluster", 1, 2, "it went back", 4);
+        run("first", FLEET, data -> data.discard(proof));
+        run("second", FLEET, data -> data.discard(null));
+
+        run("third", OTHER, data -> assertThat(data.lastFound()).isEmpty());
+        run("fourth", FLEET, data -> {
+            assertThat(data.lastFound()).contains(proof);
+            data.keep(routes("cluster"));
+        });
+        run("fifth", FLEET, data -> assertThat(data.lastFound()).isEmpty());
     }
 
     private Optional<String> clusterRecalledAt(BucketAddress bucket) throws IOException {

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -79,7 +77,6 @@ public final class Box {
     private final RosterPolling polling;
     private final ChoicesKeeper choices;
     private final MemoryKeeper memory;
-    private final Set<Integer> uncheckedPages = new TreeSet<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
 
     private volatile @Nullable Incarnation current;
@@ -513,11 +510,6 @@ public final class Box {
         @Override
         public Map<Integer, SeenBinding> seenBindings() {
             return memory.bindings();
-        }
-
-        @Override
-        public Set<Integer> uncheckedPages() {
-            return uncheckedPages;
         }
 
         @Override

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -67,9 +66,6 @@ final class Incarnation {
 
         /** What the box has seen of each binding, in this life and earlier ones. */
         Map<Integer, SeenBinding> seenBindings();
-
-        /** The former slots of whose pages the box may have the only copies. */
-        Set<Integer> uncheckedPages();
 
         /** The roster is about to change on this box's account, and no edge may be able to say so. */
         void expectNewHeirs();
@@ -240,7 +236,8 @@ final class Incarnation {
                 holdings.load().starts(),
                 edgeSessions.newestCatalog(),
                 vouching.threeWitnessesAt(),
-                holdings.leftToOthers());
+                holdings.leftToOthers(),
+                holdings.formerSlots());
     }
 
     /** In place of {@link #start}. */
@@ -258,7 +255,8 @@ final class Incarnation {
                         saved.holdings(),
                         requireNonNullElse(saved.starts(), Starts.NONE),
                         member.isStuck(),
-                        requireNonNullElse(saved.leftToOthers(), List.of()));
+                        requireNonNullElse(saved.leftToOthers(), List.of()),
+                        requireNonNullElse(saved.formerSlots(), Map.of()));
         context.scheduler().execute(() -> {
             apps.setUnreachable(isUnreachable());
             follow(follower.roster());
@@ -345,7 +343,6 @@ final class Incarnation {
                 agent.seenBindings(),
                 apps,
                 surroundings.pages(),
-                agent.uncheckedPages(),
                 surroundings.mover(),
                 new ForHoldings());
         holdings = held;

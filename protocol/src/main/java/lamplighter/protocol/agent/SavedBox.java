@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the last number that was given to a witness term or a request for vouches
  * @param condition null from 0.6.0, as are those after it
  * @param leftToOthers the slots that it does not claim until their keys pass a test
+ * @param formerSlots those whose next claim it has yet to see, with the generations at which they left. Null from 0.7.0.
  */
 public record SavedBox(
         String incarnation,
@@ -39,4 +40,5 @@ public record SavedBox(
         @Nullable Starts starts,
         @Nullable Long catalog,
         @Nullable LocalTick threeWitnessesAt,
-        @Nullable List<Integer> leftToOthers) {}
+        @Nullable List<Integer> leftToOthers,
+        @Nullable Map<Integer, Long> formerSlots) {}

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.link.BindingVersion;
+import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.Roster;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.witness.WitnessDisk;
@@ -25,8 +26,14 @@ public interface EdgeDisk extends WitnessDisk {
     /** What an earlier run kept. */
     Optional<Replies> replies();
 
-    /** It must not block, and may be late. Null discards what was kept. */
-    void keep(@Nullable Kept routes);
+    /** It must not block, and may be late. */
+    void keep(Kept routes);
+
+    /** Drops the routes, as above. Any proof of damage stays in their place, until routes are kept again. */
+    void discard(@Nullable DamageReport proof);
+
+    /** The proof that an earlier run left, if it is of this edge's bucket. */
+    Optional<DamageReport> lastFound();
 
     /** Calls back only if it has any that came from this edge's bucket. */
     void recall(Consumer<Kept> routes);
@@ -47,7 +54,15 @@ public interface EdgeDisk extends WitnessDisk {
         }
 
         @Override
-        public void keep(@Nullable Kept routes) {}
+        public void keep(Kept routes) {}
+
+        @Override
+        public void discard(@Nullable DamageReport proof) {}
+
+        @Override
+        public Optional<DamageReport> lastFound() {
+            return Optional.empty();
+        }
 
         @Override
         public void keepReplies(Replies replies) {}

@@ -1,16 +1,19 @@
 package lamplighter.protocol.routing;
 
 import java.time.Duration;
+import java.util.Objects;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.catalog.CatalogFollower;
+import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an edge's roster and catalog on its disk, and starts from them if the bucket is away. The edge is then like one that has
  * been cut off since it saved them. However long ago that was, boxes say what they hold now, and refuse what an outdated catalog routes.
- * A bucket that answers, and is behind the saved roster, has gone backwards (rule 3).
+ * A bucket that answers, and is behind the saved roster, has gone backwards (rule 3). Proof of that is kept too, until a recovery.
  */
 final class RouteKeeper {
     private static final Duration PATIENCE = Duration.ofMillis(1500);
@@ -26,6 +29,7 @@ final class RouteKeeper {
     private long keptEpoch;
     private long keptCatalog;
     private long keptRecovery;
+    private @Nullable DamageReport keptReport;
 
     RouteKeeper(
             Context context,
@@ -41,6 +45,7 @@ final class RouteKeeper {
         this.publisher = publisher;
         this.resumed = resumed;
         disk.lastSeen().ifPresent(follower::rememberRouting);
+        disk.lastFound().ifPresent(follower::rememberFinding);
     }
 
     /** Whether the edge runs on a catalog from its disk, of unknown age. */
@@ -52,9 +57,10 @@ final class RouteKeeper {
         RosterHead head = follower.head();
         var view = catalog.view();
         if (follower.damage() != null || catalog.damage() != null) {
-            if (keptEpoch >= 0) {
+            if (keptEpoch >= 0 || !Objects.equals(keptReport, follower.report())) {
                 keptEpoch = -1;
-                disk.keep(null);
+                keptReport = follower.report();
+                disk.discard(keptReport);
             }
         } else if (head == null || view == null || !publisher.isPublished()) {
             if (!hasRecalled && follower.unanswered().compareTo(PATIENCE) >= 0) {

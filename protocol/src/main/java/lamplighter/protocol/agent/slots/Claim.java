@@ -63,7 +63,7 @@ final class Claim {
     private static final Duration BETWEEN_CHECKS_OF_RIVAL = Duration.ofMillis(50);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
-    /** Longer than a usual handover, and well within the time for which a beat tells of a release. */
+    /** Longer than a usual handover. */
     private static final Duration RELEASE_OVERDUE = Deadlines.REBOUND.dividedBy(3);
 
     private final OwnershipContext ownership;

@@ -119,14 +119,12 @@ public final class Holdings {
     private final HangingKeys hangingKeys;
     private final DisownedSlots disowned;
     private final UntoldClaims untold;
+    private final FormerSlots former;
     private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final NavigableMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
     private final Set<Integer> awaitingRetry = new HashSet<>();
     private final Set<Integer> deferred = new TreeSet<>();
-
-    /** Beats go on stating these slots' sequences until their heirs have had the time to claim them. */
-    private final Map<Integer, LocalTick> leftAt = new HashMap<>();
 
     private final long floor;
     private Roster reconciled;
@@ -139,7 +137,6 @@ public final class Holdings {
     /**
      * @param known the roster that the box knew before the one that admitted it
      * @param seen what the box has seen of each binding, which this keeps up to date
-     * @param uncheckedPages likewise, the former slots whose pages it keeps until the bucket is seen to have them
      */
     public Holdings(
             Context context,
@@ -150,7 +147,6 @@ public final class Holdings {
             Map<Integer, SeenBinding> seen,
             Apps apps,
             PageCache pageCache,
-            Set<Integer> uncheckedPages,
             Mover mover,
             Host host) {
         this.context = context;
@@ -169,7 +165,7 @@ public final class Holdings {
         pages = new StatePages(budget.as(Priority.COMMIT), agentsThread, pageCache);
         catalog = new SlotCatalog(context, budget);
         membersUpkeep = new MembersUpkeep(ownership);
-        pageUpkeep = new PageUpkeep(ownership, this::isSettled, uncheckedPages);
+        pageUpkeep = new PageUpkeep(ownership, this::isSettled, held::containsKey);
         pageChecks = new PageChecks(ownership);
         startReport = new StartReport(context, host);
         preparation = new Preparation(ownership);
@@ -185,6 +181,7 @@ public final class Holdings {
         ablePeers = new AblePeers(ownership);
         disowned = new DisownedSlots(ownership, host::beatSoon);
         untold = new UntoldClaims(ownership);
+        former = new FormerSlots(budget.as(Priority.COMMIT), reads);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
         checks = new BindingChecks(ownership, held);
         reads.checkFormer(self.box(), budget.as(Priority.COMMIT));
@@ -329,10 +326,9 @@ public final class Holdings {
     }
 
     private @Nullable Sequences sequences() {
-        leftAt.values().removeIf(at -> context.elapsed(at, Deadlines.REBOUND));
         var bySlot = new TreeMap<Integer, Long>();
         held.forEach((slot, holding) -> bySlot.put(slot, holding.binding().ownersSequence()));
-        leftAt.keySet().forEach(slot -> bySlot.put(slot, reads.sequenceSeen(slot)));
+        former.all().keySet().forEach(slot -> bySlot.put(slot, reads.sequenceSeen(slot)));
         return Sequences.of(floor, bySlot);
     }
 
@@ -465,8 +461,19 @@ public final class Holdings {
         return List.copyOf(deferred);
     }
 
+    /** For each of the {@link FormerSlots}, the generation at which it left. */
+    public Map<Integer, Long> formerSlots() {
+        return new TreeMap<>(former.all());
+    }
+
     /** Takes over what an earlier agent held. It calls the bucket only from a later task. */
-    public void restore(List<Holding.Saved> saved, Starts starts, boolean stuck, List<Integer> leftToOthers) {
+    public void restore(
+            List<Holding.Saved> saved,
+            Starts starts,
+            boolean stuck,
+            List<Integer> leftToOthers,
+            Map<Integer, Long> formerSlots) {
+        formerSlots.forEach(former::add);
         deferred.addAll(leftToOthers);
         leftToOthers.forEach(hangingKeys::inheritFailure);
         startReport.restore(starts);
@@ -574,7 +581,6 @@ public final class Holdings {
 
     public void abandon() {
         held.values().forEach(Holding::abandon);
-        held.values().forEach(pageUpkeep::keep);
         held.clear();
     }
 
@@ -643,6 +649,7 @@ public final class Holdings {
                 Claim ended = requireNonNull(claims.remove(slot));
                 if (holding != null) {
                     held.put(slot, holding);
+                    former.remove(slot);
                     if (holding.awaitsNoRider()) {
                         ownership.apps().claimed(slot, holding.binding().sequence());
                     }
@@ -826,7 +833,7 @@ public final class Holdings {
         @Override
         public void over(Holding holding) {
             held.remove(holding.slot());
-            leftAt.put(holding.slot(), context.now());
+            former.add(holding.slot(), holding.binding().generation());
             pageUpkeep.over(holding);
             openSlots.released(holding.slot());
             claimIfDue(holding.slot(), Claim::queue);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.ListResult;
@@ -24,6 +25,9 @@ import lamplighter.protocol.state.cluster.Timings;
 /**
  * An incarnation's unhurried work on state pages. It copies a claimed slot's pages into the cache, and deletes those that
  * commits have replaced. A page that is left behind costs only room, and goes with the slot's next sweep.
+ *
+ * <p>A copy is given up only once the bucket's page has been read. So the copies that an earlier incarnation or agent has left are compared
+ * with the bucket, whether or not their slots are still here.
  */
 final class PageUpkeep {
     /** For this long a reader with an older binding, such as a backup, still finds its pages. */
@@ -38,21 +42,29 @@ final class PageUpkeep {
     private final OwnershipContext ownership;
     private final Context context;
     private final BooleanSupplier settled;
-    private final Set<Integer> unchecked;
+
+    /** The slots that have left this box, in this life or an earlier one, and whose copies it still keeps. */
+    private final Set<Integer> unchecked = new HashSet<>();
+
+    private final CompletableFuture<Void> inherited = new CompletableFuture<>();
     private final Map<Integer, CompletableFuture<Void>> formerChecks = new HashMap<>();
     private final Set<Holding> toSweep = new HashSet<>();
-    private CompletableFuture<Void> copying = Futures.done();
+    private CompletableFuture<Void> copying = inherited;
 
-    /**
-     * @param settled whether no claims are waiting for the bucket
-     * @param unchecked the slots that have left this box, in this life or an earlier one, and whose copies it still keeps
-     */
-    PageUpkeep(OwnershipContext ownership, BooleanSupplier settled, Set<Integer> unchecked) {
+    /** @param settled whether no claims are waiting for the bucket */
+    PageUpkeep(OwnershipContext ownership, BooleanSupplier settled, IntPredicate isHeld) {
         this.ownership = ownership;
         this.context = ownership.budget().as(Priority.COMMIT);
         this.settled = settled;
-        this.unchecked = unchecked;
-        unchecked.forEach(this::checkFormer);
+        // In an upgrade, the last agent has the cache until this task is over.
+        context.scheduler().execute(() -> inherit(isHeld));
+    }
+
+    private void inherit(IntPredicate isHeld) {
+        Futures.then(context.scheduler(), ownership.pages().inherit(), slots -> {
+            slots.stream().filter(slot -> !isHeld.test(slot)).forEach(this::checkFormer);
+            inherited.complete(null);
+        });
     }
 
     void claimed(Holding holding) {
@@ -93,26 +105,25 @@ final class PageUpkeep {
 
     /** The box may have the only copy of a page, so it keeps those of a slot that went unchecked. */
     void over(Holding holding) {
-        if (!holding.handover().hasCheckedPages() && keep(holding)) {
+        if (!holding.handover().hasCheckedPages()
+                && !holding.binding().state().pages().isEmpty()) {
             checkFormer(holding.slot());
         } else {
             forget(holding.slot());
         }
     }
 
-    /** Until they are checked, by this incarnation or the next. Returns whether it has any pages. */
-    boolean keep(Holding holding) {
-        return !holding.binding().state().pages().isEmpty() && unchecked.add(holding.slot());
-    }
-
     /** Gives up the copies of a slot that this box does not hold. */
     void forget(int slot) {
-        if (!unchecked.contains(slot)) {
-            ownership.pages().keepOnly(slot, _ -> false);
-        }
+        var _ = inherited.thenRun(() -> {
+            if (!unchecked.contains(slot)) {
+                ownership.pages().keepOnly(slot, _ -> false);
+            }
+        });
     }
 
     private void checkFormer(int slot) {
+        unchecked.add(slot);
         var check = Futures.sleep(context, WHILE_BUSY)
                 .thenCompose(_ -> Futures.until(context, WHILE_BUSY, () -> completedFuture(settled.getAsBoolean())))
                 .thenCompose(
@@ -127,18 +138,24 @@ final class PageUpkeep {
     }
 
     private CompletableFuture<Void> copyPages(Holding holding) {
-        StatePages pages = ownership.pages();
-        return new StateTree(holding.binding(), pages)
+        return new StateTree(holding.binding(), ownership.pages())
                 .reachableKeys()
-                .thenCompose(keys -> Fanout.each(
-                        keys,
-                        1,
-                        key -> !holding.isOwned() || pages.cache().isFull()
-                                ? Futures.done()
-                                : pages.cached(key)
-                                        .thenCompose(copy -> copy.isPresent()
-                                                ? completedFuture(copy)
-                                                : turn().thenCompose(_ -> pages.fetch(key)))));
+                .thenCompose(keys -> Fanout.each(keys, 1, key -> holding.isOwned() ? copyPage(key) : Futures.done()));
+    }
+
+    private CompletableFuture<Void> copyPage(String key) {
+        StatePages pages = ownership.pages();
+        if (!pages.isInherited(key) && pages.cache().isFull()) {
+            return Futures.done();
+        }
+        return pages.cached(key).thenCompose(copy -> {
+            if (copy.isEmpty()) {
+                return turn().thenCompose(_ -> pages.fetch(key)).thenAccept(_ -> {});
+            }
+            return pages.isInherited(key)
+                    ? turn().thenCompose(_ -> pages.writeBack(key)).thenAccept(_ -> {})
+                    : Futures.done();
+        });
     }
 
     private CompletableFuture<Void> turn() {

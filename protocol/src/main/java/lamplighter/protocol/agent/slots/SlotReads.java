@@ -12,6 +12,7 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.calls.VerifiedRead;
 import lamplighter.protocol.kernel.time.StoreTime;
@@ -165,17 +166,34 @@ final class SlotReads {
             context.scheduler().execute(() -> checkFormer(left, unhurried));
             return;
         }
-        RetriedReads.object(unhurried, Binding.key(slot), found -> {
-            Binding binding = decode(slot, found);
-            String how = binding == null ? null : next.getValue().beliedBy(SeenBinding.of(binding));
-            if (how != null) {
-                wentBack(slot, how);
-                return;
-            } else if (binding != null && binding.generation() > next.getValue().generation()) {
+        Futures.then(context.scheduler(), hasPassed(slot, next.getValue().generation(), unhurried), isClaimed -> {
+            if (isClaimed) {
                 seen.remove(slot, next.getValue());
             }
             checkFormer(left, unhurried);
         });
+    }
+
+    /**
+     * Whether the slot has been claimed since that generation. Unless this box has seen such a claim, it reads the binding, and compares it
+     * with what it last saw. It never completes if the binding went back.
+     */
+    CompletableFuture<Boolean> hasPassed(int slot, long generation, Context unhurried) {
+        SeenBinding before = seen.get(slot);
+        if (before == null || before.generation() > generation) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var isClaimed = new CompletableFuture<Boolean>();
+        RetriedReads.object(unhurried, Binding.key(slot), found -> {
+            Binding binding = decode(slot, found);
+            String how = binding == null ? null : before.beliedBy(SeenBinding.of(binding));
+            if (how != null) {
+                wentBack(slot, how);
+            } else {
+                isClaimed.complete(binding != null && binding.generation() > generation);
+            }
+        });
+        return isClaimed;
     }
 
     /** A body that fails its checksum is a failed read, until its tag matches it or the same version has gone on failing. */

@@ -1,6 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toCollection;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -50,6 +52,9 @@ final class StatePages implements StateTree.Pages {
     /** By key, the tag with which the bucket last gave the page whole. */
     private final NavigableMap<String, ETag> readWhole = new TreeMap<>();
 
+    /** The pages of which an earlier incarnation left copies, and that this one has yet to read from the bucket. */
+    private final NavigableSet<String> inherited = new TreeSet<>();
+
     private int bytesKept;
 
     /** @param agentsThread outlives the incarnation, so that a late read still gets its answer */
@@ -72,6 +77,20 @@ final class StatePages implements StateTree.Pages {
 
     PageCache cache() {
         return cache;
+    }
+
+    /** Completes with the slots of which earlier incarnations have left copies. */
+    CompletableFuture<SortedSet<Integer>> inherit() {
+        var slots = new CompletableFuture<SortedSet<Integer>>();
+        cache.keys(keys -> context.scheduler().execute(() -> {
+            keys.stream().filter(StatePage::isKey).forEach(inherited::add);
+            slots.complete(inherited.stream().map(StatePage::slotOf).collect(toCollection(TreeSet::new)));
+        }));
+        return slots;
+    }
+
+    boolean isInherited(String key) {
+        return inherited.contains(key);
     }
 
     /**
@@ -125,6 +144,7 @@ final class StatePages implements StateTree.Pages {
     }
 
     private Optional<Write> repair(String key, GetResult.@Nullable Found found, byte[] copy) {
+        inherited.remove(key);
         if (found == null || !StatePage.isWhole(key, found.body())) {
             return Optional.of(Write.over(found, key, copy));
         }
@@ -132,11 +152,11 @@ final class StatePages implements StateTree.Pages {
         return Optional.empty();
     }
 
-    /** Those that are not listed as this box has read them. */
+    /** Those that are not listed as this box has read them. An inherited page need only be listed, since {@link PageUpkeep} reads those in turn. */
     SortedSet<String> notKnownWhole(SortedSet<String> keys, List<ListResult.Entry> listed) {
         var others = new TreeSet<>(keys);
         listed.stream()
-                .filter(entry -> entry.tag().equals(readWhole.get(entry.key())))
+                .filter(entry -> entry.tag().equals(readWhole.get(entry.key())) || isInherited(entry.key()))
                 .forEach(entry -> others.remove(entry.key()));
         return others;
     }
@@ -145,6 +165,7 @@ final class StatePages implements StateTree.Pages {
     void keepOnly(int slot, Predicate<String> keys) {
         String prefix = StatePage.prefix(slot);
         readWhole.subMap(prefix, prefix + Character.MAX_VALUE).keySet().removeIf(keys.negate());
+        inherited.subSet(prefix, prefix + Character.MAX_VALUE).removeIf(keys.negate());
         cache.keepOnly(slot, keys);
     }
 
@@ -170,6 +191,7 @@ final class StatePages implements StateTree.Pages {
     CompletableFuture<Optional<byte[]>> fetch(String key) {
         return StatePage.fetch(context, key)
                 .thenApply(page -> page.map(found -> {
+                    inherited.remove(key);
                     readWhole.put(key, found.tag());
                     cache.put(key, found.body());
                     return found.body();

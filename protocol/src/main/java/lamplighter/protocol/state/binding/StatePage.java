@@ -45,6 +45,11 @@ public record StatePage(
         return PREFIX + slot + "/";
     }
 
+    /** The slot of a page's {@linkplain #isKey key}. */
+    public static int slotOf(String key) {
+        return Integer.parseInt(key, PREFIX.length(), key.lastIndexOf('/'), 10);
+    }
+
     /** Whether the body is the one that the key stands for. */
     public static boolean isWhole(String key, byte[] body) {
         return key.endsWith(digestOf(body));

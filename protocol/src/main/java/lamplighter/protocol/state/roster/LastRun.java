@@ -1,5 +1,6 @@
 package lamplighter.protocol.state.roster;
 
+import lamplighter.protocol.kernel.time.StoreTime;
 import org.jspecify.annotations.Nullable;
 
 /** What a node knew of the roster when it last ran. It holds the first roster that it reads against that. */
@@ -19,6 +20,10 @@ final class LastRun {
         remembered = position;
     }
 
+    void found(DamageReport report) {
+        rememberedReport = report;
+    }
+
     boolean isRemembered() {
         return remembered != null;
     }
@@ -27,14 +32,19 @@ final class LastRun {
         elsewhere = position;
     }
 
-    /** What it remembers is at odds with this roster, and is no proof against it. */
+    /**
+     * What it remembers is at odds with this roster, and is no proof against it.
+     *
+     * @param made the store's stamp on that roster's cluster object
+     */
     @Nullable
-    String objectionToJoining(RosterHead first) {
+    String objectionToJoining(RosterHead first, StoreTime made) {
         boolean otherAddress = elsewhere != null && evidence(elsewhere, first) != null && !isBehind(elsewhere, first);
         boolean otherCluster = hasServed
                 && remembered != null
                 && !remembered.cluster().equals(first.cluster())
-                && remembered.floor() > first.floor();
+                && remembered.floor() > first.floor()
+                && !isFromBefore(remembered.floor(), first, made);
         if (!otherAddress && !otherCluster) {
             return null;
         }
@@ -46,12 +56,33 @@ final class LastRun {
 
     /** Proof that the bucket has gone backwards since, if there is any. */
     @Nullable
-    DamageReport evidenceAgainst(RosterHead first) {
-        if (rememberedReport != null && rememberedReport.concerns(first)) {
-            return rememberedReport;
+    DamageReport evidenceAgainst(RosterHead first, StoreTime made) {
+        if (rememberedReport != null) {
+            DamageReport report = isFromBefore(rememberedReport.floor(), first, made)
+                    ? rememberedReport.against(first)
+                    : rememberedReport;
+            if (report.concerns(first)) {
+                return report;
+            }
+        }
+        if (remembered != null && isFromBefore(remembered.floor(), first, made)) {
+            return report(remembered, first).against(first);
         }
         RosterHead.Position before = elsewhere != null && isBehind(elsewhere, first) ? elsewhere : remembered;
         return before == null ? null : evidence(before, first);
+    }
+
+    /**
+     * Whether that cluster was in this bucket before the recovery that set the floor, which is the store's time. Its id may be another,
+     * since the recovery of an emptied bucket makes a new one. A cluster that {@code init} has made since is no proof of anything.
+     */
+    private static boolean isFromBefore(long floor, RosterHead first, StoreTime made) {
+        return first.floor() < floor && made.epochMillis() < floor;
+    }
+
+    private static DamageReport report(RosterHead.Position before, RosterHead first) {
+        return before.reportRollback(
+                RosterFollower.wentBack(before, first) + " since this node last ran" + RosterFollower.REMEDY);
     }
 
     private static boolean isBehind(RosterHead.Position before, RosterHead first) {
@@ -59,8 +90,7 @@ final class LastRun {
     }
 
     private static @Nullable DamageReport evidence(RosterHead.Position before, RosterHead first) {
-        DamageReport evidence = before.reportRollback(
-                RosterFollower.wentBack(before, first) + " since this node last ran" + RosterFollower.REMEDY);
+        DamageReport evidence = report(before, first);
         return !first.mayFollow(before) && evidence.concerns(first) ? evidence : null;
     }
 }

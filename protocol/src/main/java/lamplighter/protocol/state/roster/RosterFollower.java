@@ -85,9 +85,14 @@ public final class RosterFollower {
         lastRun.sawElsewhere(position);
     }
 
-    /** As {@link #remember}, for an edge. It gives out no generations, so it may join any other cluster. */
+    /** As {@link #remember}, for an edge. It gives out no generations, so it may join any cluster that is new in its bucket. */
     public void rememberRouting(RosterHead.Position position) {
         lastRun.routedBy(position);
+    }
+
+    /** Before the first read: the {@link #report} that an edge had when it last ran. */
+    public void rememberFinding(DamageReport found) {
+        lastRun.found(found);
     }
 
     /**
@@ -347,14 +352,15 @@ public final class RosterFollower {
     }
 
     private void received(RosterHead read, GetResult.Found found, long knownRevision) {
-        String objection = head == null ? lastRun.objectionToJoining(read) : objectionToResuming(head, read);
+        String objection =
+                head == null ? lastRun.objectionToJoining(read, reader.home()) : objectionToResuming(head, read);
         if (objection != null) {
             refuseToStart(objection);
             finish();
         } else if (head == null || isRecovered(read)) {
             catchUp(read, found, Roster.EMPTY);
         } else if (report != null) {
-            halting.halt(read, found, report);
+            halt(read, found, report);
             finish();
         } else if (!read.cluster().equals(head.cluster())) {
             unusable("the bucket now holds another cluster");
@@ -370,6 +376,15 @@ public final class RosterFollower {
                 noteMark(read.progress(), read.revision(), storeNow);
             }
             finish();
+        }
+    }
+
+    /** An edge needs a box to write the halt, and boxes obey only a report that names their cluster. */
+    private void halt(RosterHead read, GetResult.Found found, DamageReport evidence) {
+        halting.halt(read, found, evidence);
+        if (!evidence.cluster().equals(read.cluster())) {
+            report = evidence.against(read);
+            changed.run();
         }
     }
 
@@ -408,7 +423,7 @@ public final class RosterFollower {
         ProgressMark progress = Objects.requireNonNullElse(read.progress(), new ProgressMark(at, List.of()));
         noteMark(progress, read.revision(), storeNow);
         dateLead = Spans.max(Duration.ZERO, progress.at().since(at).minus(StoreTime.GRAIN));
-        DamageReport evidence = head == null ? lastRun.evidenceAgainst(read) : null;
+        DamageReport evidence = head == null ? lastRun.evidenceAgainst(read, reader.home()) : null;
         if (head == null && !isAtHome(next)) {
             isCopy = true;
             context.report(Event.BUCKET_UNUSABLE, COPY);

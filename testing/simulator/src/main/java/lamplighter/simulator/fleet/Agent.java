@@ -59,7 +59,7 @@ public final class Agent {
                         hosted,
                         machine.memory,
                         machine.logbook,
-                        new PageMap(),
+                        machine.pages,
                         new OperatorMover(context),
                         new ModelSigner(profile.key(), process)));
     }

@@ -17,6 +17,7 @@ public final class BoxMachine extends Machine {
     private static final long NEVER = Long.MAX_VALUE / 2;
 
     final DataFolder memory = new DataFolder();
+    final PageMap pages = new PageMap();
     /** The images that it has fetched. */
     final Set<String> images = new HashSet<>();
 
@@ -121,6 +122,7 @@ public final class BoxMachine extends Machine {
     /** Empties its {@code --data}. */
     public void wipe() {
         images.clear();
+        pages.wipe();
         logbook.wipe();
         memory.kept = null;
         memory.keptElsewhere = null;

@@ -1,5 +1,6 @@
 package lamplighter.simulator.fleet;
 
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -7,13 +8,22 @@ import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.state.binding.StatePage;
 import org.jspecify.annotations.Nullable;
 
-/** One agent's copies of state pages. */
+/** One box's copies of state pages. */
 final class PageMap implements PageCache {
     private final TreeMap<String, byte[]> pages = new TreeMap<>();
+
+    void wipe() {
+        pages.clear();
+    }
 
     @Override
     public void get(String key, Consumer<byte @Nullable []> reply) {
         reply.accept(pages.get(key));
+    }
+
+    @Override
+    public void keys(Consumer<List<String>> reply) {
+        reply.accept(List.copyOf(pages.keySet()));
     }
 
     @Override

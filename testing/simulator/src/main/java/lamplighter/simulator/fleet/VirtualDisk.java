@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.routing.EdgeDisk;
+import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class VirtualDisk {
     private byte @Nullable [] ledger;
     private EdgeDisk.@Nullable Kept routes;
     private EdgeDisk.@Nullable Replies replies;
+    private @Nullable DamageReport found;
 
     /** As after a reboot or a restore: nothing shows that the ledger is the latest. */
     void loseMark() {
@@ -26,6 +28,7 @@ public final class VirtualDisk {
     void restore(VirtualDisk copy) {
         routes = copy.routes;
         replies = copy.replies;
+        found = copy.found;
         loseMark();
     }
 
@@ -43,8 +46,24 @@ public final class VirtualDisk {
             }
 
             @Override
-            public void keep(@Nullable Kept kept) {
-                process.after(WRITE, () -> routes = kept);
+            public void keep(Kept kept) {
+                process.after(WRITE, () -> {
+                    routes = kept;
+                    found = null;
+                });
+            }
+
+            @Override
+            public void discard(@Nullable DamageReport proof) {
+                process.after(WRITE, () -> {
+                    routes = null;
+                    found = proof == null ? found : proof;
+                });
+            }
+
+            @Override
+            public Optional<DamageReport> lastFound() {
+                return Optional.ofNullable(found);
             }
 
             @Override

@@ -125,6 +125,22 @@ class PagedStateTest extends Incident {
     }
 
     @Test
+    void aBoxThatComesBackWritesLostPagesBackFromItsDisk() {
+        BoxMachine first = owner();
+        first.powerOff();
+        runFor(1);
+        history.states().pagesOf(shop()).forEach(fleet.store().table()::lose);
+        runUntilShopLeaves(first);
+        runFor(2);
+        assertThat(visitAll(false)).contains(new Answer.AppFailed("state-lost"));
+
+        first.start();
+        runFor(90);
+
+        assertThat(visitAll(false)).allMatch(Answer.Served.class::isInstance);
+    }
+
+    @Test
     void aHandoverDoesNotWaitForAnUnreadablePageThatAListingVouchesFor() {
         runFor(200);
         BoxMachine box = owner();

@@ -334,12 +334,20 @@ class RollbackTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G543-forgotten-release-leaves-a-slot-dark.md",
-            withExceptions = AssertionError.class)
     void evenOnceNoBeatTellsOfThatRelease() {
         forgetARelease(70);
 
+        itIsHaltedUntilRecovered();
+    }
+
+    @Test
+    void andThoughTheFormerOwnerIsUpgradedInPlace() {
+        BoxMachine owner = owner();
+        owner.process().after(seconds(30), () -> owner.agent().upgrade());
+
+        forgetARelease(70);
+
+        assertThat(owner.agent().upgrades()).isOne();
         itIsHaltedUntilRecovered();
     }
 

@@ -238,6 +238,7 @@ class UpgradeInPlaceTest extends Incident {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 }
