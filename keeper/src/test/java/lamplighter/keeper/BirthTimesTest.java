@@ -13,7 +13,7 @@ class BirthTimesTest extends WithMachine {
         TestVolume volume = machine.open("shop").mount();
         long before = System.currentTimeMillis() / 1000;
         String born = volume.run("touch file; stat -c %.9W file");
-        assertThat(Double.parseDouble(born)).isBetween(before - 1.0, System.currentTimeMillis() / 1000 + 1.0);
+        assertThat(Double.parseDouble(born)).isBetween(before - 1.0, System.currentTimeMillis() / 1000.0 + 1.0);
 
         volume.run("echo more >>file; touch -d 2001-01-01 file");
         volume.close();
