@@ -3,7 +3,10 @@ package lamplighter.apps;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
@@ -40,6 +43,9 @@ final class BoxContext {
     /** After a pause, a start that was queued can have its turn before anything has noticed the lapse. */
     volatile @Nullable LocalTick leaseEnd;
 
+    /** Rises as each lapse of the lease, and each ride, begins or ends. */
+    final AtomicInteger outageMarks = new AtomicInteger();
+
     private final RelayCost relayCost;
 
     /** Of apps that are here, were, or may come. The one that was asked for last comes last. */
@@ -67,6 +73,13 @@ final class BoxContext {
     boolean leaseRuns() {
         LocalTick end = leaseEnd;
         return !lapsed && !retired && (end == null || host.traffic().now().isBefore(end));
+    }
+
+    /** The result says later whether the box's beats have gone on landing, so that no outage of the cluster's bucket explains a failure. */
+    BooleanSupplier watchBeats() {
+        int marks = outageMarks.get();
+        LocalTick end = leaseEnd;
+        return () -> leaseRuns() && !ridingOut && marks == outageMarks.get() && !Objects.equals(end, leaseEnd);
     }
 
     /** Whether the app can finish no request just now, through no fault of its own: it is frozen, or waits for the bucket. */

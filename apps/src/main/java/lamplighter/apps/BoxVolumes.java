@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -127,6 +128,10 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         return box.ridingOut;
     }
 
+    BooleanSupplier watchBeats() {
+        return box.watchBeats();
+    }
+
     void opened(AppRef app, Duration took) {
         events.openedVolume(app.name(), took);
     }
@@ -208,6 +213,15 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
                     && notice.wasInUse()) {
                 ahead.volume().open(notice.generation(), floorOf(ahead.volume().volume()));
             }
+        }
+    }
+
+    /** An operator is about to edit the volume. One that is only loaded may stay, since its opening will find what has changed. */
+    void closeIfOpened(AppId app) {
+        Expected ahead = expected.get(app);
+        if (ahead != null && !ahead.volume().isUnopened()) {
+            expected.remove(app);
+            ahead.volume().close();
         }
     }
 

@@ -41,7 +41,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         /** The bucket has lost a part of it. */
         record Lost(String why) implements Opening {}
 
-        /** The bucket does not answer, or the app is leaving. */
+        /** The cluster's bucket is away, or the app is leaving. */
         record Unavailable() implements Opening {}
 
         /** Another box may do better. */
@@ -138,6 +138,7 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     private void load(AppVolume stored, Consumer<Opening> reply) {
         LocalTick began = traffic.now();
+        BooleanSupplier hasBeaten = volumes.watchBeats();
         LoadedVolume ahead = loaded == null ? volumes.takeExpected(tenure.app(), stored, tenure.generation()) : loaded;
         LoadedVolume volume = ahead == null ? volumes.load(stored) : ahead;
         if (loaded == null) {
@@ -155,6 +156,8 @@ final class HeldVolume implements LoadedVolume.Holder {
             } else if (isOpen) {
                 volumes.opened(tenure.app(), traffic.now().since(began));
                 reply.accept(new Opening.Open(volume));
+            } else if (end == null && hasBeaten.getAsBoolean()) {
+                reply.accept(new Opening.Failed("its volume cannot be opened: the bucket does not answer for it"));
             } else if (end == null || end.cause() == Keeper.Cause.CLOSED) {
                 reply.accept(new Opening.Unavailable());
             } else if (end.cause() == Keeper.Cause.STATE_LOST) {
@@ -385,8 +388,9 @@ final class HeldVolume implements LoadedVolume.Holder {
     }
 
     /**
-     * Has the keeper make an operator's edit, if it has that volume open. One that replaces the volume must come between two runs. The volume is
-     * closed afterwards whatever came of it, so no run can read the old version once the operator has made the edit itself.
+     * Has the keeper make an operator's edit. It is done only once the edit is made, or that volume is open no more, since the operator may
+     * then make the edit itself (rule 31). So a snapshot takes as long as its save does. An edit that replaces the volume must come between
+     * two runs, and the volume is closed afterwards whatever came of it.
      */
     void edit(String id, VolumeEdit edit, Runnable done) {
         LoadedVolume volume = loaded;
@@ -395,7 +399,13 @@ final class HeldVolume implements LoadedVolume.Holder {
         } else if (volume == null || !volume.volume().id().equals(id)) {
             done.run();
         } else if (!edit.replaces()) {
-            snapshot(volume, edit, _ -> done.run());
+            snapshot(volume, edit, isTaken -> {
+                if (isTaken || volume.end() != null) {
+                    done.run();
+                } else {
+                    edit(id, edit, done); // The keeper takes no snapshot twice.
+                }
+            });
         } else {
             var waiting = new ArrayList<Runnable>();
             afterReplacement = waiting;

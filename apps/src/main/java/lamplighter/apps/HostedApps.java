@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -428,6 +429,9 @@ public final class HostedApps implements Apps {
 
     @Override
     public void setRidingOut(boolean value) {
+        if (box.ridingOut != value) {
+            box.outageMarks.incrementAndGet();
+        }
         box.ridingOut = value;
     }
 
@@ -457,8 +461,28 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void closeUntakenVolume(AppId app, Runnable done) {
+        traffic.execute(() -> {
+            if (!halted) {
+                box.volumes.closeIfOpened(app);
+                done.run();
+            }
+        });
+    }
+
+    @Override
     public void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
         whileOpen(app.tenure(), slotApps -> slotApps.editVolume(app, volume, edit, done));
+    }
+
+    @Override
+    public void recordVolumeSize(Tenure tenure, AppRef app, long bytes, Runnable done) {
+        whileOpen(tenure, slotApps -> {
+            if (!slotApps.hasVolumeLoaded(app.id())) {
+                box.volumes.survey.used(app, OptionalLong.of(bytes), 0);
+            }
+            done.run();
+        });
     }
 
     @Override
@@ -512,6 +536,7 @@ public final class HostedApps implements Apps {
 
     private void setLapsed(boolean isLapsed) {
         guard.setLapsed(isLapsed);
+        box.outageMarks.incrementAndGet();
         traffic.execute(() -> {
             lapsed = isLapsed;
             tellAppsOfLease();

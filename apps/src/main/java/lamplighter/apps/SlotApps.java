@@ -26,6 +26,7 @@ import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.RoutedRequest;
+import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.VolumeEdit;
@@ -465,6 +466,11 @@ final class SlotApps {
         } else {
             usage.app.volume.edit(volume, edit, done);
         }
+    }
+
+    boolean hasVolumeLoaded(AppId id) {
+        return apps.values().stream()
+                .anyMatch(usage -> usage.app.tenure.app().id().equals(id) && usage.app.volume.isLoaded());
     }
 
     /** @param stop is run once the app has no request in flight */

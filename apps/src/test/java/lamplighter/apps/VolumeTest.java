@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -495,6 +496,45 @@ class VolumeTest {
         assertThat(keeper.requests).endsWith("mine");
         assertThat(box.runs).hasSize(1);
         assertThat(box.awake()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotIsDoneOnlyOnceItIsTakenOrTheVolumeHasEnded(boolean ends) {
+        wake(shop);
+        keeper.isAway = true;
+        var done = new CompletableFuture<Void>();
+
+        box.apps.editVolume(shop, shop.volume.id(), VolumeEdit.taking("mine"), () -> done.complete(null));
+        box.pass(100);
+        assertThat(done).isNotDone();
+
+        if (ends) {
+            files().end(Keeper.Cause.FAILED);
+        } else {
+            keeper.isAway = false;
+        }
+        box.pass(1);
+        assertThat(done).isDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpeningThatGetsNoAnswerIsAFailedStartOnlyIfBeatsLandMeanwhile(boolean leaseLapses) {
+        keeper.isAway = true;
+        box.apps.leaseExtended("i", box.clock.now().plus(Duration.ofSeconds(15)));
+        shop.visit();
+        box.pass(10);
+        if (leaseLapses) {
+            box.apps.freeze();
+            box.apps.thaw();
+        }
+        box.apps.leaseExtended("i", box.clock.now().plus(Duration.ofSeconds(15)));
+        box.pass(12);
+
+        assertThat(shop.answers).containsExactly(leaseLapses ? "lease-lapsed" : "app-failed");
+        assertThat(shop.complaints).hasSize(leaseLapses ? 0 : 1);
+        assertThat(box.troubles()).hasSize(leaseLapses ? 0 : 1);
     }
 
     @Test

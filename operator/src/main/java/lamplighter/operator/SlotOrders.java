@@ -224,6 +224,7 @@ final class SlotOrders {
                         || order instanceof Order.Drop
                         || order instanceof Order.WriteBack
                         || order instanceof Order.EditVolume
+                        || order instanceof Order.RecordVolumeSize
                         || order instanceof Order.Define)
                 && binding.holds(order)
                 && owner != null

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,6 +95,8 @@ public final class TestCluster {
     public final Map<String, String> labels = new TreeMap<>();
 
     /** What boxes were told that an app's next run is of. */
+    public final Map<String, Long> volumeBytesRecorded = new HashMap<>();
+
     public final List<Definition> redefined = new ArrayList<>();
 
     /** The digest that a deploy finds under any tag. */
@@ -416,6 +419,12 @@ public final class TestCluster {
         @Override
         public void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
             volumeEditor.accept(edit, done);
+        }
+
+        @Override
+        public void recordVolumeSize(Tenure tenure, AppRef app, long bytes, Runnable done) {
+            volumeBytesRecorded.put(app.name(), bytes);
+            done.run();
         }
 
         @Override

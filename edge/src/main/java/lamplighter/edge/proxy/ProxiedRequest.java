@@ -45,6 +45,11 @@ sealed class ProxiedRequest extends RoutedRequest implements Observer, Scheduler
     }
 
     @Override
+    protected Duration replyTimeout() {
+        return exchange.edgesReplyTimeout();
+    }
+
+    @Override
     protected void forward(Decision.Forward route) {
         sent = route;
         exchange.forward(Proxy.upstream(route.owner()), new Envelope(route.route(), isPatient()));

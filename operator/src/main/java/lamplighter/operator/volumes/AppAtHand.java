@@ -12,6 +12,7 @@ import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.operator.hosts.HostChanges;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
@@ -156,7 +157,26 @@ public final class AppAtHand {
                 .thenCompose(mark -> volume.mark() > 0
                         ? Futures.done()
                         : amend((app, _) ->
-                                Optional.of(new DefinitionEdit.VolumeSaved(app, volume.savedUpTo(mark.sequence())))));
+                                Optional.of(new DefinitionEdit.VolumeSaved(app, volume.savedUpTo(mark.sequence())))))
+                .thenCompose(_ -> edit.replaces() ? tellOwnerTheSize() : Futures.done());
+    }
+
+    /**
+     * After the volume has been replaced, since a sleeping app's box would go on billing the old size. The replacement stands whatever
+     * comes of this, so it fails no command.
+     */
+    CompletableFuture<Void> tellOwnerTheSize() {
+        return read().thenCompose(found -> found.roster().format() < Format.V5
+                                || found.binding().owner() == null
+                        ? completedFuture(Optional.<VolumeReport>empty())
+                        : VolumeReport.of(session.context(), found.state().versions()))
+                .thenCompose(report -> report.filter(volume -> volume.savedAt() != null)
+                        .map(volume -> give(found -> new Order.RecordVolumeSize(
+                                found.row().ref(), volume.size().bytes())))
+                        .orElseGet(Futures::done))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OperatorException
+                        ? Futures.done()
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** The app's volume. One that has none yet gets the record of this one first, unless its owner is quicker. */

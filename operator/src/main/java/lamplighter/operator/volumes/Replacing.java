@@ -57,6 +57,7 @@ public final class Replacing {
                 }))
                 .thenCompose(
                         _ -> app.give(found -> new Order.Restart(found.row().id(), edit.snapshot())))
+                .thenCompose(_ -> app.tellOwnerTheSize())
                 .thenApply(_ -> Optional.empty());
     }
 }

@@ -47,6 +47,19 @@ class EditsTest extends WithVolumes {
     }
 
     @Test
+    void aSleepingAppsOwnerIsToldTheSizeAfterAnImportOrARestore() {
+        cluster.volumeBytesRecorded.clear();
+        String snapshot = world.await(commands(SHOP).snapshot());
+        assertThat(cluster.volumeBytesRecorded).isEmpty();
+
+        replace(SHOP, "second");
+        assertThat(cluster.volumeBytesRecorded.remove(SHOP)).isEqualTo(2_200_000);
+
+        world.await(commands(SHOP).restore(snapshot));
+        assertThat(cluster.volumeBytesRecorded).containsExactly(Map.entry(SHOP, 2_200_000L));
+    }
+
+    @Test
     void aBusyOwnerTakesASnapshotAndGoesOn() {
         Writer writer = new Writer(SHOP).takingOrders();
         writer.count();

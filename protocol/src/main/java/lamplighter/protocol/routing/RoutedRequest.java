@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * afterwards, since a refusal says that no app saw it.
  *
  * <p>A request that was here before its owner was known to be gone waits for the next. One that arrives for a known
- * orphan waits for {@code orphan-wait} only. The time runs from its arrival, and stands still while an app has it or starts for it.
+ * orphan waits for {@code orphan-wait} only. The time runs from its arrival, and stands still while an app has it or starts for it,
+ * but for no more than one reply timeout in all, however often it is given back.
  * It begins anew whenever its box says that a move is yet to come, since only the box knows how long open requests may take.
  *
  * <p>A subclass does the I/O, and calls everything here on the one thread that the request belongs to.
@@ -57,6 +58,9 @@ public abstract class RoutedRequest {
     /** Since when the route that was last tried has taken no connection, with no other reason to wait in between. */
     private @Nullable LocalTick undeliveredSince;
 
+    /** For how long its time has stood still at the boxes that gave it back. */
+    private Duration leftOut = Duration.ZERO;
+
     private Duration beforeTheMove = Duration.ZERO;
     private @Nullable Duration waited;
     private HeldRequests.@Nullable Account place;
@@ -78,6 +82,9 @@ public abstract class RoutedRequest {
 
     /** The request's own thread, and its clock. */
     protected abstract Scheduler scheduler();
+
+    /** How long the edge waits for a reply to begin, each time that it sends the request. */
+    protected abstract Duration replyTimeout();
 
     /** Sends the request. What comes of it is told to one of the methods below, or ends it. */
     protected abstract void forward(Decision.Forward route);
@@ -124,10 +131,8 @@ public abstract class RoutedRequest {
         if (refusal == Refusal.MOVING) {
             beforeTheMove = beforeTheMove.plus(scheduler().now().since(requireNonNull(waitingSince)));
             waitingSince = scheduler().now();
-        } else {
-            // A box that ran kept it no longer than that for the fleet's sake. The rest went to its app's start.
-            leaveOutTimeAtTheBox(Spans.max(
-                    HELD_AT_A_BOX, routing.silenceOf(requireNonNull(tried).owner())));
+        } else if (refusal != Refusal.BUCKET_AWAY) { // Otherwise it has waited for the bucket, and for no app.
+            leaveOutItsAppsStart();
         }
         awaitedAMove |= refusal == Refusal.MOVING;
         if (refusal == Refusal.STALE_CATALOG) {
@@ -199,7 +204,8 @@ public abstract class RoutedRequest {
                         Stream.of(requireNonNull(tried).owner().incarnation()))
                 .toList();
         droppedAt = scheduler().now();
-        leaveOutTimeAtTheBox(Duration.ZERO); // An app had it, as it has a long poll.
+        waitingSince =
+                requireNonNull(waitingSince).plus(droppedAt.since(sentAt)); // An app had it, as it has a long poll.
         route();
         return true;
     }
@@ -220,8 +226,15 @@ public abstract class RoutedRequest {
         return waited;
     }
 
-    private void leaveOutTimeAtTheBox(Duration butFor) {
-        waitingSince = requireNonNull(waitingSince).plus(scheduler().now().leftAt(sentAt.plus(butFor)));
+    /** A box that ran kept the request only briefly for the fleet's sake. The rest of its time there went to its app's start. */
+    private void leaveOutItsAppsStart() {
+        Duration forTheFleet =
+                Spans.max(HELD_AT_A_BOX, routing.silenceOf(requireNonNull(tried).owner()));
+        Duration start = Spans.min(
+                scheduler().now().leftAt(sentAt.plus(forTheFleet)),
+                replyTimeout().minus(leftOut));
+        leftOut = leftOut.plus(start);
+        waitingSince = requireNonNull(waitingSince).plus(start);
     }
 
     private void act(Decision decision) {

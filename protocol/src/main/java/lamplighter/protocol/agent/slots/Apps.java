@@ -96,8 +96,21 @@ public interface Apps {
     /** The tenure stays open after all. */
     default void cancelQuiet(Tenure tenure) {}
 
-    /** Makes the edit if the app has that volume open. One that replaces the volume ends the app's run first, as {@link #restart} does. */
+    /** Closes the app's volume if it was opened when the slot was {@link #claimed}, and the app has not asked for it since. */
+    default void closeUntakenVolume(AppId app, Runnable done) {
+        done.run();
+    }
+
+    /**
+     * Done once the edit is made, or the app does not have that volume open. An edit that replaces the volume ends the app's run first,
+     * as {@link #restart} does.
+     */
     default void editVolume(AppTenure app, String volume, VolumeEdit edit, Runnable done) {
+        done.run();
+    }
+
+    /** What the app's volume holds since an operator replaced it. An app that has the volume loaded knows better. */
+    default void recordVolumeSize(Tenure tenure, AppRef app, long bytes, Runnable done) {
         done.run();
     }
 

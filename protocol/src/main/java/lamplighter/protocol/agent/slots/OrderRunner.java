@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
-import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.Hostname;
@@ -159,12 +158,9 @@ final class OrderRunner {
                     failure.ifPresent(why -> unprepared.put(order.key(), new Order.Unprepared(prepare.request(), why)));
                     done.run();
                 });
-            case Order.EditVolume(AppId id, String volume, VolumeEdit edit) -> {
-                if (edit.replaces()) {
-                    holding.faults().mended(id, holding.binding());
-                }
-                ifHeld(id, done, app -> ownership.apps().editVolume(app, volume, edit, done));
-            }
+            case Order.EditVolume change -> editVolume(change, done);
+            case Order.RecordVolumeSize size ->
+                ownership.apps().recordVolumeSize(holding, size.app(), size.bytes(), done);
             case Order.Fence fence -> fence(fence, done);
             case Order.Stop stop -> ifHeld(stop.app(), done, app -> evict(app, done));
             case Order.Drop drop ->
@@ -175,6 +171,21 @@ final class OrderRunner {
                     evict(app, done);
                 });
         }
+    }
+
+    /**
+     * The answer lets the operator make the edit itself, so it must cover every opening that the box has (rule 31). The one made at the
+     * claim is closed first, since the app could otherwise take that over after it was found to have none.
+     */
+    private void editVolume(Order.EditVolume order, Runnable done) {
+        if (order.edit().replaces()) {
+            holding.faults().mended(order.app(), holding.binding());
+        }
+        Apps apps = ownership.apps();
+        Runnable edit =
+                () -> ifHeld(order.app(), done, app -> apps.editVolume(app, order.volume(), order.edit(), done));
+        apps.closeUntakenVolume(
+                order.app(), () -> ownership.context().scheduler().execute(edit));
     }
 
     private void fence(Order.Fence fence, Runnable done) {

@@ -224,7 +224,7 @@ public final class BindingEdit {
             }
             declined.removeIf(order::evicts);
             switch (order) {
-                case Order.HandOver _, Order.WriteBack _, Order.Prepare _, Order.Fence _ -> {}
+                case Order.HandOver _, Order.WriteBack _, Order.Prepare _, Order.RecordVolumeSize _, Order.Fence _ -> {}
                 case Order.EditVolume change -> {
                     if (change.edit().replaces()) {
                         failedStarts.remove(change.app()); // Other data may start where the old did not.

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Order.Deploy.class),
     @JsonSubTypes.Type(Order.Prepare.class),
     @JsonSubTypes.Type(Order.EditVolume.class),
+    @JsonSubTypes.Type(Order.RecordVolumeSize.class),
     @JsonSubTypes.Type(Order.Fence.class),
     @JsonSubTypes.Type(Order.Stop.class),
     @JsonSubTypes.Type(Order.Drop.class),
@@ -137,11 +138,17 @@ public sealed interface Order {
 
     /**
      * Makes the edit, if the owner has that volume open. Otherwise the operator makes it, so only the volume's head says how it has ended.
+     * The owner answers only once it has made the edit, or has the volume open no more.
      */
     record EditVolume(
             @Format4 AppId app,
             @Format4 String volume,
             @Format4 VolumeEdit edit) implements Order {}
+
+    /** Follows a restore or an import, which no box may have seen. The owner puts the size in its records of usage. Only format 5 has it. */
+    record RecordVolumeSize(
+            @Format5 AppRef app,
+            @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) long bytes) implements Order {}
 
     /** An order that a version of the catalog calls for. The box refuses the app's requests that an older one routed. */
     sealed interface Fencing extends Order {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.link.Refusal;
+import lamplighter.simulator.check.EditsHold;
 import lamplighter.simulator.check.FilesKept;
 import lamplighter.simulator.check.Milestone;
 import lamplighter.simulator.fault.AppChange;
@@ -19,6 +20,7 @@ import lamplighter.simulator.fault.BoxFault;
 import lamplighter.simulator.fault.CombinedFault;
 import lamplighter.simulator.fault.Damage;
 import lamplighter.simulator.fault.EdgeFault;
+import lamplighter.simulator.fault.EditFault;
 import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.JobFault;
 import lamplighter.simulator.fault.KeeperFault;
@@ -42,7 +44,7 @@ public final class Campaign {
             .toList();
 
     private static final List<Enum<?>> COUNTED_OF_FILES = Stream.<Enum<?>[]>of(
-                    KeeperFault.values(), FilesKept.Outcome.values())
+                    KeeperFault.values(), EditFault.values(), FilesKept.Outcome.values(), EditsHold.Outcome.values())
             .flatMap(Stream::of)
             .toList();
     private static final List<Enum<?>> COUNTED = Stream.<Enum<?>[]>of(

@@ -29,6 +29,7 @@ import lamplighter.simulator.check.RunsUnasked;
 import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fault.AppChange;
 import lamplighter.simulator.fault.Damage;
+import lamplighter.simulator.fault.EditFault;
 import lamplighter.simulator.fault.Fault;
 import lamplighter.simulator.fault.FaultSchedule;
 import lamplighter.simulator.fault.JobFault;
@@ -197,6 +198,9 @@ public final class Trial {
         }
         if (fetchesTakeTime()) {
             schedule.plan(List.of(RegistryFault.values()), random.between(0, 6));
+        }
+        if (size == Size.FILES) {
+            schedule.plan(List.of(EditFault.values()), random.between(0, 6));
         }
         fleet.runFor(FAULTY_PERIOD);
         heal();

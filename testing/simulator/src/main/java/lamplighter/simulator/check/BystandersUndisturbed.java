@@ -67,6 +67,14 @@ final class BystandersUndisturbed extends Checker {
         super(fleet, history);
     }
 
+    /** That is a failed start. */
+    @Override
+    public void openingWasLate(String volume) {
+        history.catalog().apps().stream()
+                .filter(app -> history.versionsOf(app).hasVolume(volume))
+                .forEach(app -> mayMove(app.name()));
+    }
+
     @Override
     public void mayMove(String app) {
         movable.add(app);

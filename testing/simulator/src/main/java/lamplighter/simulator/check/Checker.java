@@ -48,6 +48,7 @@ public abstract class Checker implements History, Observer {
                         new PagesKept(fleet, history),
                         new CommitsKept(fleet, history),
                         new FilesKept(fleet, history),
+                        new EditsHold(fleet, history),
                         new OwnStateOnly(fleet, history),
                         states,
                         new BackupsHold(fleet, history, states),

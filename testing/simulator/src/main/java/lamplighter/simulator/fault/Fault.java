@@ -15,6 +15,7 @@ public sealed interface Fault
                 Redefinition,
                 JobFault,
                 KeeperFault,
+                EditFault,
                 Damage,
                 CombinedFault,
                 Relocation {

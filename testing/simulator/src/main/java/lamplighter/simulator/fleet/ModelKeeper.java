@@ -23,6 +23,7 @@ import lamplighter.volume.ObjectId;
 import lamplighter.volume.OpenResult;
 import lamplighter.volume.ReadResult;
 import lamplighter.volume.SaveResult;
+import lamplighter.volume.Snapshot;
 import lamplighter.volume.View;
 import lamplighter.volume.VolumeId;
 import lamplighter.volume.VolumeStore;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ModelKeeper implements Keeper {
     private static final Duration UNASKED_AFTER = Duration.ofSeconds(5);
+    private static final Duration LATE_OPENING = Duration.ofSeconds(20);
 
     /** So many small transactions fill what a head carries, which then becomes an object. */
     private static final int WRITES_PER_OBJECT = 24;
@@ -96,6 +98,7 @@ public final class ModelKeeper implements Keeper {
         private final List<Listener> listeners = new ArrayList<>();
 
         private Scheduler.Timer reading = Scheduler.Timer.NONE;
+        private Scheduler.Timer lateOpening = Scheduler.Timer.NONE;
         private @Nullable View view;
         private lamplighter.volume.@Nullable Volume opened;
         private @Nullable Runnable endRun;
@@ -107,7 +110,9 @@ public final class ModelKeeper implements Keeper {
         private long written;
         private long saved = -1;
         private long wantedEarly;
+        private final List<VolumeEdit> edits = new ArrayList<>(0);
         private boolean isHeld;
+        private boolean isReplacing;
         private boolean wasMounted;
         private boolean hasEnded;
 
@@ -147,6 +152,11 @@ public final class ModelKeeper implements Keeper {
 
         @Override
         public void open(long generation, long floor) {
+            lateOpening = apps.traffic.after(LATE_OPENING, () -> {
+                if (!hasEnded) {
+                    machine.fleet.observer().openingWasLate(id());
+                }
+            });
             order(() -> {
                 reading.cancel();
                 var _ = store.open(
@@ -174,7 +184,11 @@ public final class ModelKeeper implements Keeper {
             volume.attach(this, this::end);
             saved = isHeld ? saved : 0;
             long mark = volume.mark().sequence();
-            tell(listener -> listener.opened(mark));
+            tell(listener -> {
+                lateOpening.cancel();
+                listener.opened(mark);
+            });
+            makeEdits();
         }
 
         @Override
@@ -189,6 +203,7 @@ public final class ModelKeeper implements Keeper {
                 if (!isHeld && opened != null) {
                     saved = 0;
                     saveThen(wantedEarly, () -> {});
+                    makeEdits();
                 }
             });
         }
@@ -219,18 +234,32 @@ public final class ModelKeeper implements Keeper {
             tellAll(listener -> listener.saved(mark));
         }
 
-        /** Only deploys order edits here. {@code VolumeTrial} has operators' edits. */
         @Override
         public void edit(VolumeEdit edit) {
-            if (edit.replaces()) {
-                throw new UnsupportedOperationException();
-            }
-            order(() -> requireNonNull(opened).snapshot(edit.snapshot(), result -> {
-                if (result instanceof SaveResult.Saved && !hasEnded) {
-                    noteSaved();
-                    tell(listener -> listener.edited(edit.snapshot()));
+            order(() -> {
+                edits.add(edit);
+                makeEdits();
+            });
+        }
+
+        private void makeEdits() {
+            while (opened != null && !isHeld && !edits.isEmpty()) {
+                var volume = opened;
+                VolumeEdit edit = edits.removeFirst();
+                if (edit.replaces()) {
+                    saveThen(written, () -> {
+                        isReplacing = true;
+                        volume.closeAndEdit(edit, () -> end(Cause.CLOSED, "another version was to take its place"));
+                    });
+                } else {
+                    volume.snapshot(edit.snapshot(), result -> {
+                        if (result instanceof SaveResult.Saved && !hasEnded) {
+                            noteSaved();
+                            tell(listener -> listener.edited(edit.snapshot()));
+                        }
+                    });
                 }
-            }));
+            }
         }
 
         @Override
@@ -249,7 +278,9 @@ public final class ModelKeeper implements Keeper {
         }
 
         private void end(Ending ending) {
-            end(ending instanceof Ending.StateLost ? Cause.STATE_LOST : Cause.OVERTAKEN, ending.reason());
+            if (!isReplacing) {
+                end(ending instanceof Ending.StateLost ? Cause.STATE_LOST : Cause.OVERTAKEN, ending.reason());
+            }
         }
 
         private void end(Cause cause, String reason) {
@@ -300,6 +331,14 @@ public final class ModelKeeper implements Keeper {
                 tell(listener -> listener.unmounted(changes));
                 saveThen(changes, () -> {});
             });
+        }
+
+        String id() {
+            return store.id().toString();
+        }
+
+        List<Snapshot> snapshots() {
+            return opened == null ? List.of() : opened.snapshots();
         }
 
         /** 0 if it has had none. */

@@ -11,6 +11,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.ToBox;
+import lamplighter.volume.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Sees what the fleet does, beyond its writes to the bucket. */
@@ -92,6 +93,15 @@ public interface Observer {
 
     /** A reply or a commit has got out, which was made when that was the volume's latest write. It is 0 for a run with no volume. */
     default void fileShown(Agent agent, AppRef app, long write, long askedAt) {}
+
+    /** A command has confirmed an edit of that volume, which took that snapshot. */
+    default void volumeEdited(String volume, String snapshot) {}
+
+    /** With {@link #fileShown}: the snapshots that the run's opening knew of. */
+    default void openingShown(Agent agent, String volume, List<Snapshot> snapshots, long askedAt) {}
+
+    /** A box has waited in vain for 20 s to open that volume. */
+    default void openingWasLate(String volume) {}
 
     default void committing(RunTenure app, long count) {}
 

@@ -12,6 +12,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.link.ToBox;
+import lamplighter.volume.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Passes everything on to each observer, in the order in which they came. */
@@ -188,6 +189,27 @@ final class Observers implements Observer {
     public void fileShown(Agent agent, AppRef app, long write, long askedAt) {
         for (Observer observer : all) {
             observer.fileShown(agent, app, write, askedAt);
+        }
+    }
+
+    @Override
+    public void volumeEdited(String volume, String snapshot) {
+        for (Observer observer : all) {
+            observer.volumeEdited(volume, snapshot);
+        }
+    }
+
+    @Override
+    public void openingShown(Agent agent, String volume, List<Snapshot> snapshots, long askedAt) {
+        for (Observer observer : all) {
+            observer.openingShown(agent, volume, snapshots, askedAt);
+        }
+    }
+
+    @Override
+    public void openingWasLate(String volume) {
+        for (Observer observer : all) {
+            observer.openingWasLate(volume);
         }
     }
 

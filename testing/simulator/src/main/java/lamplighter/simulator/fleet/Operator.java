@@ -32,6 +32,8 @@ import lamplighter.operator.recovery.LostApps;
 import lamplighter.operator.recovery.Recovery;
 import lamplighter.operator.recovery.RiderPolicy;
 import lamplighter.operator.status.Status;
+import lamplighter.operator.volumes.VolumeCommands;
+import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.catalog.Row;
@@ -110,6 +112,27 @@ public final class Operator {
         fleet.observer().mayMove(app);
         return run(
                 "apps move " + app + " to " + to, context -> AppMove.run(context, app, to, DRAIN_LIMIT, Progress.NONE));
+    }
+
+    /**
+     * Takes a snapshot, or restores one.
+     *
+     * @param volume the id of the one that the app has now
+     */
+    public Command editVolume(String app, String volume, @Nullable String restore) {
+        return run(
+                restore == null ? "volumes snapshot " + app : "volumes restore %s %s".formatted(app, restore),
+                context -> {
+                    var commands = new VolumeCommands(context, new HostChanges(context), app);
+                    return (restore == null ? commands.snapshot() : commands.restore(restore))
+                            .thenCompose(snapshot -> VolumeReport.of(context, app)
+                                    .thenAccept(report -> {
+                                        // The name may have passed to another app.
+                                        if (volume.equals(report.id())) {
+                                            fleet.observer().volumeEdited(volume, snapshot);
+                                        }
+                                    }));
+                });
     }
 
     public Command set(String setting, UnaryOperator<Settings> change) {

@@ -5,6 +5,7 @@ import java.util.List;
 import lamplighter.apps.LoadedVolume;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.volume.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** What one run does with its volume, if it has one, with the checkers watching. */
@@ -58,7 +59,14 @@ public final class RunFiles {
 
     /** The run makes some output, for a request that came at that time. Run the result if that output gets out. */
     Runnable output(long askedAt) {
-        long latest = volume == null ? 0 : volume.latestWrite();
-        return () -> fleet.observer().fileShown(apps.agent, app, latest, askedAt);
+        ModelKeeper.Kept read = volume;
+        long latest = read == null ? 0 : read.latestWrite();
+        List<Snapshot> snapshots = read == null ? List.of() : read.snapshots();
+        return () -> {
+            fleet.observer().fileShown(apps.agent, app, latest, askedAt);
+            if (read != null) {
+                fleet.observer().openingShown(apps.agent, read.id(), snapshots, askedAt);
+            }
+        };
     }
 }

@@ -2,6 +2,7 @@ package lamplighter.simulator.fleet;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import lamplighter.apps.AppHost;
 import lamplighter.protocol.agent.Gate;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -163,6 +164,11 @@ final class SimulatedRequest extends RoutedRequest {
     @Override
     protected Scheduler scheduler() {
         return scheduler;
+    }
+
+    @Override
+    protected Duration replyTimeout() {
+        return AppHost.DEFAULT_HANG_TIMEOUT;
     }
 
     @Override
