@@ -1,6 +1,6 @@
 """Upgrades a fleet on loopback from an older release to this checkout, under load, and checks every answer.
 
-From format 3 or 4, nodes are upgraded one by one, and the format is raised while an old command and an old edge are paused.
+From format 3 or 4, nodes are upgraded one by one. The format is raised while an old command and edge are paused.
 From an earlier format, the bucket is converted in a planned stop. It prints how long hostnames were dark. It exits 1
 if a confirmed commit or a hostname is lost, a generation falls, a request fails outside that stop, the stop is over
 60 s, or the older release is not shut out at the end.
