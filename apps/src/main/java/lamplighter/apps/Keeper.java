@@ -1,8 +1,8 @@
 package lamplighter.apps;
 
+import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
-import lamplighter.volume.Waits;
 
 /** What keeps a box's volumes, and mounts them for its runs. All calls, both ways, are on the traffic thread. */
 public interface Keeper {

@@ -14,9 +14,9 @@ import java.util.function.LongPredicate;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
+import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
-import lamplighter.volume.Waits;
 import lamplighter.volume.tree.Quota;
 import org.jspecify.annotations.Nullable;
 

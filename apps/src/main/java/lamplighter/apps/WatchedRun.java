@@ -13,11 +13,11 @@ import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.volume.Excuse;
-import lamplighter.volume.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**

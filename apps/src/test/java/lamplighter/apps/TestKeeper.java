@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
-import lamplighter.volume.Waits;
 
 /** A keeper whose bucket holds only each volume's mark. Each request takes 50 ms, and longer while the bucket is away. */
 final class TestKeeper implements Keeper {

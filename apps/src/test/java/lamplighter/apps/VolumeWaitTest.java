@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.JobResult;
-import lamplighter.volume.Waits;
 import org.junit.jupiter.api.Test;
 
 /** The time that an app waits for its volume is not its own, until it has moved a multiple of its quota (rule 29). */

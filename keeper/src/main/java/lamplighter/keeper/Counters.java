@@ -20,7 +20,7 @@ import java.util.Set;
 import lamplighter.node.BootClock;
 import lamplighter.node.DurableFiles;
 import lamplighter.node.SystemCall;
-import lamplighter.volume.Waits;
+import lamplighter.protocol.kernel.time.Waits;
 
 /**
  * How far a volume's changes have been saved, in memory that the keeper shares with the gates. So output that follows no unsaved write

@@ -3,6 +3,7 @@ package lamplighter.volume;
 import java.time.Duration;
 import java.util.function.Supplier;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.kernel.time.Waits;
 
 /**
  * The time that one limit on a run stands still, because the run waits for its volume (rule 29). It grows only until the run has moved

@@ -5,10 +5,10 @@ import lamplighter.apps.Keeper;
 import lamplighter.keeper.Counters;
 import lamplighter.keeper.FromKeeper;
 import lamplighter.keeper.ToKeeper;
+import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.runner.volumes.KeeperLink;
-import lamplighter.volume.Waits;
 
 /** The keeper's process, which the guard runs. */
 record GuardedKeeper(KeeperLink link) implements Keeper {

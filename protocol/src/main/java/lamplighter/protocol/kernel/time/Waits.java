@@ -1,4 +1,4 @@
-package lamplighter.volume;
+package lamplighter.protocol.kernel.time;
 
 import java.time.Duration;
 
