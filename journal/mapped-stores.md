@@ -41,4 +41,7 @@ These are medians through an edge, for a Python app that counts in one page. Oth
 | 100 POSTs | 28 ms | 38 ms |
 | The same POSTs in 0.7.0 | 27 ms | 5 ms, since it did not wait |
 
+At the keeper alone, a write-back of a clean mapping of 100 MiB took 195 and 847 µs in two runs at that load, where an order that does nothing took 90 and 380.
+A real LMDB, with its defaults and with `MDB_WRITEMAP` and no syncs, made no save for 200 GETs, and kept all 150 confirmed records through a power cut.
+
 Each mapped file adds an open and a release to every write-back. Stores that no output has confirmed can [still be saved out of order](bugs/save-tears-unconfirmed-stores.md).

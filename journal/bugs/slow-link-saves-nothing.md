@@ -18,6 +18,7 @@ Gets and large heads had the same timeout, in the operator's commands too.
 The script now passes: all four answered after 27 s, and the box had sent 46 MiB with TCP's headers.
 
 **Cost.** One connection sends at most 256 KiB for each round trip, which by arithmetic is 8 MB/s to a store that is 30 ms away. A volume uses eight.
+On loopback, at a load of over 50, eight saves of 100 MiB ran at 44 to 76 MiB/s, and those of 0.7.0 at 35 to 64.
 After a quiet time the keeper begins with 10 uploads and 20 downloads, and not with 32. The last 256 KiB of a put must still leave within 9.5 s, so
 a link needs about 0.5 Mbit/s.
 

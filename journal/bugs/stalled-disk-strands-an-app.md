@@ -10,6 +10,6 @@
 
 **Cost.** One handover between threads for each object that is cached or deleted.
 
-**Left.** Reads of the cache stay on the volume's thread, where a handover would cost every cached read. A disk whose first stalled call is a read still hangs the keeper.
+The script's write was then answered after 5.2 s. [A stalled read](stalled-read-hangs-the-keeper.md) is still open.
 
 **Test.** `DiskCacheTest.aDiskThatStallsHoldsUpNoVolumeAndDeletesFollowLater`.

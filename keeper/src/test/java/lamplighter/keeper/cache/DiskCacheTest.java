@@ -5,15 +5,20 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.VolumeId;
+import lamplighter.volume.tree.Piece;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskCacheTest {
     private static final int BLOCK = 4096;
@@ -85,6 +90,23 @@ class DiskCacheTest {
             while (Files.exists(folder.resolve("shop/" + id(0)))) {
                 Thread.sleep(10);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/stalled-read-hangs-the-keeper.md", withExceptions = AssertionError.class)
+    void norDoesOneThatStallsInARead() throws IOException, InterruptedException {
+        Shelf shelf = fill(new DiskCache(folder, 10 * BLOCK), "shop", 1);
+        Path stalls = folder.resolve("shop/" + id(0));
+        Files.delete(stalls);
+        new ProcessBuilder("mkfifo", stalls.toString()).start().waitFor();
+
+        try {
+            assertTimeoutPreemptively(
+                    Duration.ofSeconds(10),
+                    () -> shelf.fill(id(0), List.of(new Piece(id(0), 0, 1, 0)), ByteBuffer.allocate(1)));
+        } finally {
+            new RandomAccessFile(stalls.toFile(), "rw").close();
         }
     }
 
