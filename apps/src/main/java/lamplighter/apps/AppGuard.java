@@ -40,6 +40,9 @@ public interface AppGuard {
     /** From any thread. */
     void setLapsed(boolean lapsed);
 
+    /** As {@link lamplighter.protocol.agent.slots.Apps#endSessions}, on the protocol thread. */
+    default void endSessions() {}
+
     /** The incarnation is over, and its apps are gone. */
     void leaseGivenUp();
 

@@ -530,6 +530,11 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public void endSessions() {
+        guard.endSessions();
+    }
+
+    @Override
     public void thaw() {
         setLapsed(false);
     }

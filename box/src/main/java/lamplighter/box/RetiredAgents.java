@@ -66,6 +66,11 @@ final class RetiredAgents implements AppGuard {
     }
 
     @Override
+    public void endSessions() {
+        guard.endSessions();
+    }
+
+    @Override
     public void leaseGivenUp() {
         guard.leaseGivenUp();
     }

@@ -93,6 +93,22 @@ class LateWritesIT {
     }
 
     @Test
+    void aBoxThatLosesTheBucketAndItsEdgesEndsItsAppsSessions() {
+        serveFrom("a");
+        assertThat(get("first")).isEqualTo("a");
+        awaitAtTheDatabase("first");
+
+        cluster.store().signal("STOP");
+        edge.signal("STOP");
+        try {
+            awaitAtTheDatabase("ended");
+        } finally {
+            cluster.store().signal("CONT");
+            edge.signal("CONT");
+        }
+    }
+
+    @Test
     void aWriteThatOutlastsTheLeaseNeverArrivesAndItsSessionEnds() throws IOException {
         Daemon box = serveFrom("a");
         writeIntoACut();

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -209,7 +210,7 @@ class RouterIT {
         Container shop = container(router());
         shop.link().setReach(Reach.HELD);
         keep(shop.network().inside(DatagramChannel::open))
-                .send(ByteBuffer.allocate(3), new InetSocketAddress("127.0.0.1", 9));
+                .send(ByteBuffer.allocate(3), new InetSocketAddress(InetAddress.getLoopbackAddress(), 9));
 
         shop.link().setReach(Reach.OPEN);
 
@@ -250,6 +251,53 @@ class RouterIT {
         await().atMost(PATIENCE).until(() -> !in(shop.network(), "ip link").contains("eth0"));
         await().atMost(PATIENCE).until(() -> flowsOfContainers() == 0);
         assertThat(session.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void soIsThePeerOfAFlowThatTheMachineForgotWhileItsRunWasFrozen() throws IOException {
+        sh("nft 'table ip test { ct timeout short { protocol tcp; l3proto ip; policy = { established: 5 }; };"
+                + " chain first { type filter hook prerouting priority mangle - 1; ct timeout set \"short\"; }; }'");
+        Router router = router();
+        Container shop = container(router);
+        Container spare = container(router);
+        Socket app = connect(shop, DATABASE, MILLIS);
+        Socket session = accept();
+        app.getOutputStream().write(7);
+        router.setFrozen(true);
+        spare.link().discard(); // The router has noted the flow before it removes this link.
+        await().atMost(PATIENCE).until(() -> {
+            app.getOutputStream().write(7);
+            return !in(spare.network(), "ip link").contains("eth0");
+        });
+        await().atMost(PATIENCE).until(() -> flowsOfContainers() == 0);
+
+        Connections left = shop.link().connectionsOf("shop");
+        router.setFrozen(false);
+        left.release();
+
+        assertThatThrownBy(session.getInputStream()::readAllBytes).hasMessageContaining("reset");
+    }
+
+    @Test
+    void sessionsAreEndedAtBothEndsThoughThePeerWasAwayAndTheRunKeepsItsLink() throws IOException {
+        Router router = router();
+        Container shop = container(router);
+        var own = new InetSocketAddress(InetAddress.getLoopbackAddress(), 8080);
+        ServerSocketChannel server =
+                keep(shop.network().inside(ServerSocketChannel::open)).bind(own);
+        Socket visitor = connect(shop, own, MILLIS);
+        Socket app = connect(shop, DATABASE, MILLIS);
+        Socket session = accept();
+        cutTheDatabaseOff();
+
+        router.endSessions();
+
+        assertThatThrownBy(app.getInputStream()::read).hasMessageContaining("abort");
+        in(world, "nft delete table inet cut");
+        assertIsReset(session);
+        keep(server.accept()).write(ByteBuffer.allocate(1));
+        assertThat(visitor.getInputStream().read()).isZero();
+        connect(shop, DATABASE, MILLIS);
     }
 
     @Test

@@ -101,7 +101,7 @@ class VolumePacketsIT {
     }
 
     @Test
-    void nothingThatWaitedPassesOnceTheKeeperIsDead() throws IOException {
+    void nothingThatWaitedPassesOnceTheKeeperIsDeadAndItsPeerIsReset() throws IOException {
         VolumeBox.Container app = box.open("shop").start("/data");
         try (Socket _ = app.begin(CONNECT + " -e sh");
                 Socket session = peer.accept()) {
@@ -112,8 +112,9 @@ class VolumePacketsIT {
             Daemon.signal("KILL", List.of(box.keeper().orElseThrow()));
             app.end();
 
-            // Several times TCP's wait before it sends again.
-            assertThatThrownBy(() -> hear(session, 4 * SILENCE_MILLIS)).isInstanceOf(SocketTimeoutException.class);
+            // Any byte that had arrived would be read first.
+            session.setSoTimeout(MILLIS / 4);
+            assertThatThrownBy(session.getInputStream()::read).hasMessageContaining("reset");
         }
     }
 

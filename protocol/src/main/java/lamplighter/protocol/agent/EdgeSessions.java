@@ -85,6 +85,7 @@ final class EdgeSessions {
     private final Newcomer newcomer;
     private final CatalogVersion catalog;
     private @Nullable Session heardLast;
+    private LocalTick heardAt = LocalTick.LONG_AGO;
     private boolean wasSlow;
     private FailingApps failing = FailingApps.NONE;
     private LocalTick failingCountedAt = LocalTick.LONG_AGO;
@@ -214,6 +215,11 @@ final class EdgeSessions {
         return heardLast == null || !sessions.contains(heardLast) || heardLast.isSilent()
                 ? null
                 : requireNonNull(heardLast.hello).edge();
+    }
+
+    /** When any edge last asked for the box's word. */
+    LocalTick heardAt() {
+        return heardAt;
     }
 
     void sendAll(ToEdge message) {
@@ -358,6 +364,7 @@ final class EdgeSessions {
                     }
                     pinged = false;
                     heardLast = this;
+                    heardAt = context.now();
                     boolean paceChanged = reach.pace() != asked.reach().pace();
                     reach = asked.reach();
                     rollCall.heard(hello.edgeName(), reach);

@@ -32,6 +32,7 @@ final class LeaseKeeper {
     private final Withdrawals withdrawals;
     private final Apps apps;
     private final Runnable onConfirmed;
+    private final Isolation isolation;
     private @Nullable LocalTick lapsedAt;
 
     /** @param onConfirmed runs whenever the lease begins to run on beats */
@@ -54,6 +55,7 @@ final class LeaseKeeper {
         this.apps = apps;
         this.onConfirmed = onConfirmed;
         context = scope.context();
+        isolation = new Isolation(context, edgeSessions::heardAt, this::cutOff);
         lease = new Lease(context, new ForLease());
         vouching = new Vouching(context, shortLease, new ForVouching());
     }
@@ -80,6 +82,13 @@ final class LeaseKeeper {
 
     boolean hasLapsedFor(Duration span) {
         return lapsedAt != null && context.elapsed(lapsedAt, span);
+    }
+
+    private void cutOff() {
+        context.report(
+                Event.CUT_OFF,
+                "neither the bucket nor an edge is in reach, so the apps may have heirs: their connections to the outside are reset");
+        apps.endSessions();
     }
 
     private final class ForLease implements Lease.Holder {
@@ -114,6 +123,7 @@ final class LeaseKeeper {
                 apps.thaw();
             }
             lapsedAt = null;
+            isolation.resumed();
             edgeSessions.tellAll();
         }
 
@@ -121,6 +131,7 @@ final class LeaseKeeper {
         public void lapsed() {
             lapsedAt = context.now();
             apps.freeze();
+            isolation.lapsed();
             edgeSessions.tellAll();
             LocalTick beatsAllow = beatWriter.allowsUntil();
             boolean vouchesWereLate = context.now().isBefore(beatsAllow.minus(Lease.STOP_MARGIN))

@@ -111,6 +111,16 @@ final class Containers implements RunKind {
     }
 
     @Override
+    public void setFrozen(boolean isFrozen) {
+        router.setFrozen(isFrozen);
+    }
+
+    @Override
+    public void endSessions() {
+        router.endSessions();
+    }
+
+    @Override
     public void close() {
         router.cutAll();
     }

@@ -17,7 +17,7 @@ import lamplighter.runner.run.Run;
 /**
  * The runs that are gone, and whose sockets are still sending. Each is cut before its successor may act (rule 24): before the
  * app's next run here, or when the agent asks, as it does before a release or a seal. Until then its data flows, so a sleep loses none.
- * A successor waits for that data until one stop timeout after the run's end. All calls are on the runs' thread.
+ * A successor waits for that data until one stop timeout after the run's end. Data that can never leave is cut at once. All calls are on the runs' thread.
  */
 final class EndedRuns {
     private static final Duration LOOK_GAP = Duration.ofSeconds(1);
@@ -88,7 +88,7 @@ final class EndedRuns {
         if (!sender.connections.areSending()) {
             sender.connections.release();
             isSilent(sender);
-        } else if (isAwaited && !thread.now().isBefore(sender.graceEnds)) {
+        } else if ((isAwaited && !thread.now().isBefore(sender.graceEnds)) || sender.connections.areStuck()) {
             cut(sender);
         } else {
             sender.nextLook = thread.after(isAwaited ? AWAITED_LOOK_GAP : LOOK_GAP, () -> look(sender));

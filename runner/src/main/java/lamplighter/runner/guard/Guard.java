@@ -69,6 +69,7 @@ final class Guard {
     private @Nullable StrandedSockets stranded;
     private @Nullable String incarnation;
     private @Nullable String preparedFor;
+    private boolean wasFrozen = true;
     private boolean ending;
 
     /** Made, like all the rest, on the context's thread. */
@@ -102,7 +103,12 @@ final class Guard {
         switch (order) {
             case ToGuard.Setup setup -> setUp(setup.runner(), setup.cgroup());
             case ToGuard.Lease lease -> follow(lease);
-            case ToGuard.Lapse(boolean lapsed) -> setLapsed(lapsed);
+            case ToGuard.Lapse(boolean lapsed, Boolean cutOff) -> {
+                setLapsed(lapsed);
+                if (fence != null && Boolean.TRUE.equals(cutOff)) {
+                    withRuns(Runs::endSessions);
+                }
+            }
             case ToGuard.Start(Run run, VolumeMount volume)
             when volume != null -> withVolumes(kept -> withRuns(all -> all.start(run, volume, kept)));
             case ToGuard.Start start -> withRuns(all -> all.start(start.run()));
@@ -181,7 +187,12 @@ final class Guard {
 
     private void report(@Nullable LocalTick killAt, @Nullable Integer sendFilter) {
         agent.send(killAt == null ? new ToAgent.Frozen() : new ToAgent.Thawed(killAt.nanos(), sendFilter));
-        if (killAt == null && !ending) {
+        boolean isFrozen = killAt == null;
+        if (isFrozen != wasFrozen && !ending) {
+            wasFrozen = isFrozen;
+            withRuns(all -> all.setFrozen(isFrozen));
+        }
+        if (isFrozen && !ending) {
             withRuns(all -> {
                 if (all.count() > 0) {
                     LOG.log(WARNING, "the guard froze " + all.count() + " apps: the lease was not renewed in time");

@@ -274,7 +274,12 @@ public final class GuardLink implements AppGuard {
     @Override
     public synchronized void setLapsed(boolean lapsed) {
         this.lapsed = lapsed;
-        guard().send(new ToGuard.Lapse(lapsed));
+        guard().send(new ToGuard.Lapse(lapsed, null));
+    }
+
+    @Override
+    public synchronized void endSessions() {
+        guard().send(new ToGuard.Lapse(lapsed, lapsed));
     }
 
     public synchronized void follow(BucketMove move) {
@@ -622,7 +627,7 @@ public final class GuardLink implements AppGuard {
             synchronized (this) {
                 guard = next;
                 heard = true; // The last one's silence is not held against it.
-                next.send(new ToGuard.Lapse(lapsed));
+                next.send(new ToGuard.Lapse(lapsed, null));
                 next.send(requireNonNull(lease));
                 tellOfMove(next);
                 Optional.ofNullable(kept).ifPresent(next::send);

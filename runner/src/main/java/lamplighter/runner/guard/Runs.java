@@ -180,6 +180,19 @@ final class Runs {
         kind.incarnationBegan();
     }
 
+    void setFrozen(boolean isFrozen) {
+        kind.setFrozen(isFrozen);
+    }
+
+    /** The frozen runs may have heirs, which need the locks of their sessions. */
+    void endSessions() {
+        if (kind.givesOwnNetworks()) {
+            kind.endSessions();
+        } else if (sockets != null) {
+            sockets.endSessions();
+        }
+    }
+
     void reached(int run) {
         with(run, GuardedRun::reached);
     }

@@ -21,8 +21,12 @@ public sealed interface ToGuard {
     /** Apps may run until this reading of CLOCK_BOOTTIME, which both processes share. */
     record Lease(String incarnation, long untilNanos) implements ToGuard {}
 
-    /** The agent's own view of its lease. Apps run only while both views allow it. */
-    record Lapse(boolean lapsed) implements ToGuard {}
+    /**
+     * The agent's own view of its lease. Apps run only while both views allow it.
+     *
+     * @param cutOff true if the box has lost its edges too, so that the apps' sessions are to end. A guard of 0.7.0 ignores it.
+     */
+    record Lapse(boolean lapsed, @Nullable Boolean cutOff) implements ToGuard {}
 
     record Start(Run run, @Nullable VolumeMount volume) implements ToGuard {}
 

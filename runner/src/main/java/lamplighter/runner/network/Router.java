@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.node.SystemCall;
 import lamplighter.runner.linux.Nftables;
@@ -90,6 +92,7 @@ public final class Router {
     private final Set<RunLink> all = ConcurrentHashMap.newKeySet();
     private final Set<RunLink> retired = ConcurrentHashMap.newKeySet();
     private final Set<RunLink> due = ConcurrentHashMap.newKeySet();
+    private final NotedFlows noted = new NotedFlows();
     private int lastOffset;
     private @Nullable String lastTrouble;
 
@@ -189,7 +192,45 @@ public final class Router {
     /** Its peers are to be told, and the flows that name them will soon expire. */
     void removeNow(RunLink link) {
         due.add(link);
-        thread.execute(() -> attempt(this::removeDue));
+        soon(this::removeDue);
+    }
+
+    /** The runs have been frozen, or thawed. A thawed run's flows are its own business again. */
+    public void setFrozen(boolean isFrozen) {
+        redials.setPatient(isFrozen);
+        soon(() -> {
+            if (isFrozen) {
+                noted.note(addressesOf(all.stream()));
+            } else {
+                noted.forget(addressesOf(all.stream().filter(link -> !link.isRunGone()))::contains);
+            }
+        });
+    }
+
+    /** Ends every container's connections to the outside, at both their ends. The containers may make new ones. */
+    public void endSessions() {
+        soon(() -> {
+            List<RunLink> links = List.copyOf(all);
+            Set<InetAddress> addresses = addressesOf(links.stream());
+            List<Flows.Flow> flows = noted.of(addresses); // First, since a reset that is lost would hide its flow.
+            for (RunLink link : links) {
+                attempt(link::resetSessions);
+            }
+            Flows.end(flows, Set.of(), redials);
+            noted.forget(addresses::contains);
+        });
+    }
+
+    private void soon(Chore chore) {
+        try {
+            thread.execute(() -> attempt(chore));
+        } catch (RejectedExecutionException _) {
+            // It is closed, and every peer has been told.
+        }
+    }
+
+    private static Set<InetAddress> addressesOf(Stream<RunLink> links) {
+        return links.map(RunLink::address).collect(toSet());
     }
 
     private void sweep() throws IOException {
@@ -210,11 +251,12 @@ public final class Router {
         try (var remover = NetworkNamespace.inside(namespace, Links::new)) { // It waits long, and others need not.
             remover.removeGroup(RunLink.CUT);
         }
-        Set<InetAddress> addresses = ended.stream().map(RunLink::address).collect(toSet());
+        Set<InetAddress> addresses = addressesOf(ended.stream());
         Flows.end(
-                Flows.from(addresses::contains),
+                noted.of(addresses),
                 ended.stream().flatMap(link -> link.reset().stream()).collect(toSet()),
                 redials);
+        noted.forget(addresses::contains);
         for (RunLink link : ended) {
             due.remove(link);
             all.remove(link);

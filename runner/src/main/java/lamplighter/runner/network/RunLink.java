@@ -10,6 +10,7 @@ import lamplighter.node.SystemCall;
 import lamplighter.runner.run.Connections;
 import lamplighter.runner.run.OwnNetwork;
 import lamplighter.runner.run.Reach;
+import lamplighter.runner.sockets.OutsideSessions;
 import lamplighter.runner.sockets.UnsentData;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class RunLink implements OwnNetwork {
     private volatile long sentBeforeHold;
     private int group = HELD;
     private volatile boolean isQueueing;
+    private volatile boolean isRunGone;
     private volatile boolean isOver;
     private volatile @Nullable UnsentData sending;
     private volatile List<UnsentData.Ends> reset = List.of();
@@ -121,12 +123,18 @@ public final class RunLink implements OwnNetwork {
 
     @Override
     public Connections connectionsOf(String app) {
+        isRunGone = true;
         UnsentData unsent = UnsentData.inside(app, namespace);
         return new Connections() {
             @Override
             public boolean areSending() {
                 sending = !isOver && unsent.exists() ? unsent : null;
                 return sending != null;
+            }
+
+            @Override
+            public boolean areStuck() {
+                return !isOver && DeadGate.isIn(namespace);
             }
 
             @Override
@@ -156,6 +164,15 @@ public final class RunLink implements OwnNetwork {
             throw new UncheckedIOException(e);
         }
         router.removeNow(this);
+    }
+
+    boolean isRunGone() {
+        return isRunGone;
+    }
+
+    /** On the router's thread, which also closes the namespace. */
+    void resetSessions() throws IOException {
+        OutsideSessions.reset(namespace);
     }
 
     InetAddress address() {

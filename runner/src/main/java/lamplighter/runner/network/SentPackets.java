@@ -39,12 +39,17 @@ final class SentPackets {
     }
 
     private static long queued() throws IOException {
+        return queues().stream()
+                .mapToLong(line -> Long.parseLong(columns(line).get(QUEUED)))
+                .sum();
+    }
+
+    /** A line for each queue that a keeper holds in this thread's namespace. */
+    static List<String> queues() throws IOException {
         try {
-            return Files.readAllLines(TABLES.resolve("netfilter/nfnetlink_queue")).stream()
-                    .mapToLong(line -> Long.parseLong(columns(line).get(QUEUED)))
-                    .sum();
+            return Files.readAllLines(TABLES.resolve("netfilter/nfnetlink_queue"));
         } catch (NoSuchFileException _) {
-            return 0; // The kernel has not loaded that module, so no keeper has a queue.
+            return List.of(); // The kernel has not loaded that module, so no keeper has a queue.
         }
     }
 

@@ -74,6 +74,12 @@ public interface RunKind {
     /** Enclosures can be opened from now on, and any from before have been killed. */
     default void incarnationBegan() {}
 
+    /** The runs have been frozen, or thawed. */
+    default void setFrozen(boolean isFrozen) {}
+
+    /** Ends the connections to the outside of runs with an {@link OwnNetwork}, which are frozen. */
+    default void endSessions() {}
+
     /** Every run is gone, and a seal may follow. */
     default void close() {}
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Redial {
     /** Longer than the kernel would have repeated the socket's close. */
-    private static final Duration PATIENCE = Duration.ofMinutes(15);
+    static final Duration PATIENCE = Duration.ofMinutes(15);
 
     private final long endMillis;
     private final InetSocketAddress address;
@@ -55,9 +55,10 @@ final class Redial {
         return ends() + " " + endMillis;
     }
 
-    /** Does not block. False once the peer has answered, or the time is up. */
-    boolean tryAgain() {
-        boolean isOver = hasAnswer() || endMillis < Instant.now().toEpochMilli();
+    /** Does not block. False once the peer has answered, or both its own time and that one are up. */
+    boolean tryAgain(Instant atLeastUntil) {
+        Instant now = Instant.now();
+        boolean isOver = hasAnswer() || (endMillis < now.toEpochMilli() && atLeastUntil.isBefore(now));
         hangUp();
         if (isOver) {
             return false;

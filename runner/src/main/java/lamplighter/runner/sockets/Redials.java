@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -27,6 +28,7 @@ public final class Redials implements AutoCloseable {
             Thread.ofPlatform().daemon().name("redials").factory());
     private final Map<String, Redial> byEnds = new HashMap<>();
     private final Path folder;
+    private volatile Instant patientUntil = Instant.MIN;
 
     public Redials(Path folder) {
         this.folder = folder;
@@ -44,7 +46,7 @@ public final class Redials implements AutoCloseable {
                 if (!take(redial)) {
                     return;
                 }
-                if (!redial.tryAgain()) {
+                if (!redial.tryAgain(patientUntil)) {
                     byEnds.remove(redial.ends());
                 } else {
                     var _ = folder.toFile().mkdir();
@@ -54,6 +56,15 @@ public final class Redials implements AutoCloseable {
                 LOG.log(WARNING, "a restart would forget to end a dead app's connection: " + e);
             }
         });
+    }
+
+    /** While the box may be cut off, no redial's time runs out. Afterwards each has its whole time again. */
+    public synchronized void setPatient(boolean isPatient) {
+        if (isPatient) {
+            patientUntil = Instant.MAX;
+        } else if (patientUntil.equals(Instant.MAX)) {
+            patientUntil = Instant.now().plus(Redial.PATIENCE);
+        }
     }
 
     private boolean take(Redial redial) {
@@ -67,7 +78,7 @@ public final class Redials implements AutoCloseable {
                 .flatMap(name -> Redial.named(name).stream())
                 .forEach(this::take);
         byEnds.values().removeIf(redial -> {
-            boolean isOver = !redial.tryAgain();
+            boolean isOver = !redial.tryAgain(patientUntil);
             var _ = isOver && folder.resolve(redial.name()).toFile().delete();
             return isOver;
         });

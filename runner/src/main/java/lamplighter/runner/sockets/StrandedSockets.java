@@ -66,6 +66,9 @@ public final class StrandedSockets implements AutoCloseable {
         }
         List<Connection> before = held;
         boolean frozen = isFrozen.getAsBoolean();
+        if (!frozen) {
+            redials.setPatient(false);
+        }
         // A busy machine has many open sockets, and none is marked while the lease runs.
         held = table.closing(mark, frozen || !held.isEmpty()).stream()
                 .filter(socket -> socket.stamp() != 0)
@@ -97,6 +100,24 @@ public final class StrandedSockets implements AutoCloseable {
         } catch (UncheckedIOException _) {
             // The next look tries again.
         }
+    }
+
+    /** Ends the connections of runs in the box's own network to other machines. */
+    public synchronized void endSessions() {
+        if (!thread.isShutdown()) {
+            thread.execute(this::resetSessions);
+        }
+    }
+
+    private synchronized void resetSessions() {
+        if (thread.isShutdown()) {
+            return;
+        }
+        redials.setPatient(true);
+        Set<Long> cgroups = own.ids();
+        OutsideSessions.in(table).stream()
+                .filter(socket -> cgroups.contains(socket.entry().cgroup()))
+                .forEach(this::end);
     }
 
     private void end(Connection socket) {

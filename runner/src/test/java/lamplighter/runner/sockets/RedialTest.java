@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,10 +49,19 @@ class RedialTest {
         }
     }
 
+    /** The address is not this machine's, so no try has an answer. */
+    @Test
+    void itsTimeDoesNotRunOutWhileTheBoxMayBeCutOff() {
+        Redial old = Redial.named("192.0.2.77 40000 127.0.0.1 9 1").orElseThrow();
+
+        assertThat(old.tryAgain(Instant.MAX)).isTrue();
+        assertThat(old.tryAgain(Instant.MIN)).isFalse();
+    }
+
     /** Fails unless it has an answer. */
     private static void redial(Socket from, int port) throws Exception {
         var redial = new Redial(
                 (InetSocketAddress) from.getLocalSocketAddress(), new InetSocketAddress(from.getLocalAddress(), port));
-        eventually("it has an answer", () -> !redial.tryAgain());
+        eventually("it has an answer", () -> !redial.tryAgain(Instant.MIN));
     }
 }

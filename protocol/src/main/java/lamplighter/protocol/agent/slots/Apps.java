@@ -74,6 +74,9 @@ public interface Apps {
     /** The lease has lapsed. */
     void freeze();
 
+    /** The box is cut off during a lapse, so heirs may be waiting for locks that its frozen apps' connections hold. */
+    default void endSessions() {}
+
     /** The lease runs again, and nothing was lost. */
     void thaw();
 
