@@ -1,4 +1,4 @@
-# G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed on a sound store; the rest is a limit)
+# G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed)
 
 **Found by** an independent test of backups and upgrades, with real processes.
 
@@ -27,11 +27,16 @@ A slot that goes with no such check [keeps its copies](G431-copies-end-with-the-
 If the order is refused or unanswered, the backup waits for a round as before. An operator's drain has no deadline, so it now reads every page before a slot goes.
 Reading with no limit at all brought G501 back, where one read never ends, so it stops once no read has ended for 10 s.
 
-**What is left.** A shutdown and an upgrade in place have deadlines, and miss such damage in what they cannot read in 10 s. And a copy still goes with a box that dies or cannot write, or if the page is lost in the moments between the last check and the release.
-All of these need a store that damages what it has confirmed.
+**What 0.7.0 left.** A shutdown and an upgrade in place have deadlines, and missed such damage in what they could not read in 10 s. The next agent then emptied the folder. This was called a limit, since damage can always follow
+a page's last read. But that proves nothing about a page that was damaged before it, and never read.
 
-**Why no check ends it.** Until a page is read, a store that has damaged it and kept its tag answers every other call as a sound one does. Each page has a last read before its box's copy goes, and the damage can follow that read.
-So more reading, or copies that outlast the agent, only move that moment, and neither was kept. The next owner finds the damage by the page's checksum, and refuses its apps as `state-lost`.
+**Copies outlast the agent, in 0.7.1.** A copy's file is named by its key, and each incarnation begins by asking what the folder has. For a slot that it holds, it reads each inherited page at the pace at which it used to fetch them again.
+For any other slot, it writes back what the stored binding still reaches, and only then drops the copies. That also mends pages after a crash or a power cut. The first plan left held slots to the steady round, which would have read
+every page of a box within one round, unpaced, after each upgrade.
+
+An upgrade costs the same reads as before. A start after a crash costs one read for each former slot and each of its pages, once no claims are waiting. The upgrade from 0.7.0 still drops the copies, whose files have only numbers.
+
+**What is left** is [K15](K15-owner-discards-the-only-copy.md): the box's disk goes too, or the damage follows the last read. Until a stopped box starts again, the next owner refuses the page's apps as `state-lost`.
 
 **Reading every page in turn.** A backup's reads leave no trace, and no listing shows this damage. So an owner sees the same with and without it, and can only find it by reading all its pages, all the time.
 The commit "Try reading every page of state in turn" does that, with three pages in each round, and has a backup wait until all have had their turn. In one slot whose every page had rotted, on virtual time:
@@ -49,4 +54,4 @@ by computation, an hour and a half with a million apps.
 It was put back in 7186cbd5, and undone again after an independent test. In a slot that is written to, new pages sort after the cursor, so the old ones never had their turn.
 And replaced pages counted towards a backup's wait, which grew to 3,365 s for a slot of 66 KB.
 
-**Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `aDrainEndsOnlyOnceItsBoxHasReadEveryPage`. `soDoesAShutdown` is expected to fail. The script is `upgrade-in-place-drops-the-only-copy`.
+**Tests.** In `LostAppsTest`, those from `aBoxWritesLostPagesBackBeforeItIsUpgradedInPlace` to `aDrainEndsOnlyOnceItsBoxHasReadEveryPage`. Then `aShutdownLeavesThePagesThatItHasNotReadToTheNextStart` and `anUpgradeInPlaceLeavesThemToTheNextAgent` there, the simulator's `PagedStateTest.aBoxThatComesBackWritesLostPagesBackFromItsDisk`, and `PageFilesTest`. The script is `upgrade-in-place-drops-the-only-copy`.

@@ -126,6 +126,7 @@ public final class TestCluster {
 
     private final UnaryOperator<Context> view;
     private final Map<String, Box> boxes = new TreeMap<>();
+    private final Map<String, CacheInMemory> pages = new HashMap<>();
     private final Map<String, TestWorld.Machine> machines = new TreeMap<>();
 
     public record Wake(String app, String box, int slot, long generation) {}
@@ -289,7 +290,7 @@ public final class TestCluster {
                         new NoApps(name),
                         Memory.NONE,
                         Logbook.NONE,
-                        new CacheInMemory(),
+                        pages.computeIfAbsent(name, _ -> new CacheInMemory()),
                         new OperatorMover(own),
                         Signer.NONE));
         machines.put(name, machine);

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that the bucket loses never turns into an empty app by itself. */
 class LostAppsTest {
@@ -336,11 +335,25 @@ class LostAppsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/G109-only-copy-of-a-page-is-dropped.md",
-            withExceptions = AssertionError.class)
-    void soDoesAShutdown() {
-        handOverSlowPages(oneSlot -> oneSlot.shutDown("a"));
+    void aShutdownLeavesThePagesThatItHasNotReadToTheNextStart() {
+        handOverSlowPages(oneSlot -> {
+            oneSlot.shutDown("a");
+            oneSlot.launchBox("test", "a");
+            oneSlot.world.runFor(Duration.ofMinutes(3));
+        });
+    }
+
+    @Test
+    void anUpgradeInPlaceLeavesThemToTheNextAgent() {
+        TestCluster oneSlot = withRottenPages(400);
+        oneSlot.world.slowReadsUnder(StatePage.PREFIX, Duration.ofMillis(500));
+
+        oneSlot.upgradeInPlace("a");
+        oneSlot.world.runFor(Duration.ofMinutes(5));
+
+        assertThat(oneSlot.world.keys(StatePage.PREFIX))
+                .isNotEmpty()
+                .allMatch(page -> StatePage.isWhole(page, oneSlot.world.body(page)));
     }
 
     private static void handOverSlowPages(Consumer<TestCluster> empty) {
