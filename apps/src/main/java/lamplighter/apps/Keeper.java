@@ -54,6 +54,11 @@ public interface Keeper {
         /** The last change that is in the bucket. It is negative until the volume is opened, and not held. */
         long saved();
 
+        /** That of the save which {@link #saved} last showed, or a later one. It may be 0 if the listener has been told. */
+        default long mark() {
+            return 0;
+        }
+
         /** The write-back of mapped stores that output in hand must wait for, or 0. Those stores count as {@link #written} only after it. */
         default long nextWriteBack() {
             return 0;

@@ -1,5 +1,7 @@
 package lamplighter.apps;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +19,7 @@ import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.volume.tree.Quota;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +52,17 @@ public final class LoadedVolume {
 
     record End(Keeper.Cause cause, String reason) {}
 
-    /** As an agent passes it to its successor, while it is open. It is a stored format. */
-    public record Saved(int handle, AppVolume volume, boolean isMounted, long lastChanges) {}
+    /**
+     * As an agent passes it to its successor, while it is open. It is a stored format.
+     *
+     * @param found null from 0.7.0
+     */
+    public record Saved(
+            int handle,
+            AppVolume volume,
+            boolean isMounted,
+            long lastChanges,
+            @Nullable Long found) {}
 
     /**
      * For a run of a version that has never served.
@@ -121,6 +133,7 @@ public final class LoadedVolume {
     private @Nullable Holder holder;
     private @Nullable End end;
     private long openedAt;
+    private long found;
     private boolean isMounted;
     private Terms nextMount = new Terms(null, null);
     private boolean isProvisional;
@@ -160,11 +173,12 @@ public final class LoadedVolume {
         loaded.state = State.OPEN;
         loaded.isMounted = saved.isMounted();
         loaded.lastChanges = saved.lastChanges();
+        loaded.found = requireNonNullElse(saved.found(), saved.volume().mark());
         return loaded;
     }
 
     Saved save() {
-        return new Saved(handle(), volume, isMounted, lastChanges);
+        return new Saved(handle(), volume, isMounted, lastChanges, found);
     }
 
     /** What its keeper calls it. */
@@ -175,6 +189,16 @@ public final class LoadedVolume {
     /** With the latest mark that is known. */
     AppVolume volume() {
         return volume;
+    }
+
+    /** The mark that its head had before the opening. */
+    long found() {
+        return found;
+    }
+
+    /** It covers every change that {@link #isSaved}, though the keeper's word of that save may be on its way. */
+    VolumeMark mark() {
+        return VolumeMark.of(volume.savedUpTo(kept.mark()));
     }
 
     void passTo(Holder next) {
@@ -216,6 +240,13 @@ public final class LoadedVolume {
     void discard() {
         kept.abandon();
         ended(Keeper.Cause.OVERTAKEN, "its early run was lost");
+    }
+
+    /** It was opened at an older head than another owner had saved. The heads since then must not pass for that one. */
+    void endAsForked(String reason) {
+        volume = volume.savedUpTo(AppVolume.FORKED);
+        kept.abandon();
+        ended(Keeper.Cause.STATE_LOST, reason);
     }
 
     void measure() {
@@ -515,6 +546,7 @@ public final class LoadedVolume {
         @Override
         public void opened(long mark) {
             state = state == State.OPENING ? State.OPEN : state;
+            found = mark - 1;
             saved(mark);
             measure();
         }

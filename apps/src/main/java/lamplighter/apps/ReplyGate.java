@@ -51,7 +51,7 @@ final class ReplyGate {
     }
 
     VolumeMark mark() {
-        return VolumeMark.of(volume.volume());
+        return volume.mark();
     }
 
     void cancel() {

@@ -213,9 +213,15 @@ final class TestKeeper implements Keeper {
         public long saved() {
             if (looksUntilSaved > 0 && --looksUntilSaved == 0) {
                 saved = written;
-                clock.after(REQUEST, () -> listener.saved(marks.merge(id, 1L, Long::sum)));
+                long mark = marks.merge(id, 1L, Long::sum);
+                clock.after(REQUEST, () -> listener.saved(mark));
             }
             return saved;
+        }
+
+        @Override
+        public long mark() {
+            return marks.getOrDefault(id, 0L);
         }
     }
 }

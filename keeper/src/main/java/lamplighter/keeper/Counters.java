@@ -49,7 +49,8 @@ public final class Counters {
     private static final long MOVED = 64;
     private static final long NEXT_WRITE_BACK = 72;
     private static final long WRITTEN_BACK = 80;
-    private static final int BYTES = 88;
+    private static final long MARK = 88;
+    private static final int BYTES = 96;
     private static final int FUTEX_OWNER_DIED = 0x4000_0000;
 
     /** They let nothing pass. */
@@ -103,6 +104,11 @@ public final class Counters {
         return (long) LONG.getVolatile(memory, SAVED);
     }
 
+    /** The mark of the last save. It is set first, so it covers what {@link #saved} has shown. */
+    public long mark() {
+        return memory.byteSize() < BYTES ? 0 : (long) LONG.getVolatile(memory, MARK);
+    }
+
     /** For the limits on a run, which stand still while it waits for its volume. */
     public Waits waits() {
         if (memory.byteSize() < BYTES || hasOwnerDied()) {
@@ -141,6 +147,10 @@ public final class Counters {
 
     void setWrittenBack(long number) {
         LONG.setVolatile(memory, WRITTEN_BACK, number);
+    }
+
+    void setMark(long mark) {
+        LONG.setVolatile(memory, MARK, mark);
     }
 
     void setSaved(long saved) {

@@ -369,6 +369,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private void saved() {
         if (saver != null && counters != null) {
             Volume volume = saver.volume();
+            counters.setMark(volume.mark().sequence());
             counters.setSaved(volume.confirmed());
             // Each save is a trip of its own, even if output waits for the next already.
             requireNonNull(waits).set(Delays.For.SAVE, false);

@@ -43,6 +43,20 @@ class GatesTest extends WithMachine {
     }
 
     @Test
+    void theCountersHaveTheMarkOfTheSaveThatTheyShow() {
+        TestVolume volume = machine.open("shop").mount();
+        volume.run("touch a");
+        volume.gate();
+        long first = volume.counters().mark();
+
+        volume.run("touch b");
+        volume.gate();
+
+        assertThat(first).isGreaterThan(1);
+        assertThat(volume.counters().mark()).isGreaterThan(first);
+    }
+
+    @Test
     void storesIntoAMappingHoldOutputOnceTheyAreSynced() {
         TestVolume volume = machine.open("shop").mount();
         volume.run("head -c 8192 /dev/zero >a; sync a .");

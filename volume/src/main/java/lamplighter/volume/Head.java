@@ -8,6 +8,7 @@ import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.packed.Packer;
 import lamplighter.protocol.kernel.packed.Unpacker;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.AppVolume;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +134,9 @@ record Head(
             throw new Unreadable(volume, "was deleted");
         }
         Head head = found == null ? NONE : decode(volume, found.body());
-        if (head.mark.isBefore(floor)) {
+        if (floor.sequence() == AppVolume.FORKED) {
+            throw new Unreadable(volume, "went back, and was opened again before that was known");
+        } else if (head.mark.isBefore(floor)) {
             throw new Unreadable(
                     volume,
                     found == null

@@ -149,6 +149,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         }
 
         @Override
+        public long mark() {
+            return counters.mark();
+        }
+
+        @Override
         public Waits waits() {
             return counters.waits();
         }

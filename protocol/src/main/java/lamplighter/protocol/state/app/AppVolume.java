@@ -27,6 +27,9 @@ public record AppVolume(
     /** At least. No put that is on its way, and no box that has yet to hear of the deletion, takes as long. */
     public static final Duration DELETION_NOTED_FOR = Duration.ofHours(1);
 
+    /** A mark that no head reaches. It is recorded for a volume that was written to after it had gone back, and so is lost for good. */
+    public static final long FORKED = 1L << 52;
+
     /** How the id of every volume of that app begins. */
     public static String idPrefix(AppId app) {
         return app.text() + "-";
