@@ -103,6 +103,7 @@ public record Image(
                                                 mount.path("source").asText().equals("none"))
                                         .map(mount -> mount.path("destination").asText()))
                         .sorted()
+                        .filter(ImageRoot::canBeKept)
                         .toList());
     }
 }

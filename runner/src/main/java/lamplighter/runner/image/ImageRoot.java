@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.List;
+import lamplighter.protocol.state.app.FolderPaths;
 
 /** An image's files, while nothing else changes them. Its links are followed as its container will, and so never lead out. */
 record ImageRoot(Path root) {
@@ -20,6 +21,11 @@ record ImageRoot(Path root) {
 
     /** The runtime mounts a file on each, which it cannot do on a folder. */
     private static final List<String> MOUNTED_FILES = List.of("etc/hosts", "etc/resolv.conf");
+
+    /** False for a {@code VOLUME} that names a file which the runtime supplies, so that there is nothing to keep. */
+    static boolean canBeKept(String volume) {
+        return !MOUNTED_FILES.contains(FolderPaths.clean(volume).substring(1));
+    }
 
     /** Makes a root that has only its accounts, as plain files. umoci opens those as root, be they devices or links to the machine's files. */
     void copyAccountsInto(Path folder) throws IOException {

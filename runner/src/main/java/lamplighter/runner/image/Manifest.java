@@ -100,6 +100,7 @@ record Manifest(String digest, Config config, List<Part> layers) {
             List<String> volumes = json.at("/config/Volumes")
                     .propertyStream()
                     .map(Map.Entry::getKey)
+                    .filter(ImageRoot::canBeKept)
                     .sorted()
                     .toList();
             if (Stream.concat(home.stream(), volumes.stream())
