@@ -289,6 +289,9 @@ final class HeldVolume implements LoadedVolume.Holder {
         }
         if (loaded != null && loaded.isOpen()) {
             loaded.lookForChanges();
+            if (loaded.bytes().isPresent()) {
+                tenure.volumeIsNearlyFull(loaded.isNearlyFull(version.volumeBytes()));
+            }
             volumes.survey.add(VolumeUse.of(
                     tenure.app().name(),
                     loaded.bytes().orElse(0),

@@ -165,6 +165,9 @@ public interface AppTenure {
     /** Its requests fail by its own fault, as they would on any box. Null says that it has had a fresh start. It is only reported. */
     default void noteFault(@Nullable String why) {}
 
+    /** For later owners to report. Say it about every second while the volume is open. */
+    default void volumeIsNearlyFull(boolean isFull) {}
+
     /** The box has no room to start the app, which is wanted. Say it again every second while that lasts. */
     void foundNoRoom();
 

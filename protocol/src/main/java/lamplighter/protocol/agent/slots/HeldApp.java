@@ -391,6 +391,15 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
+    public void volumeIsNearlyFull(boolean isFull) {
+        ownership.context().scheduler().execute(() -> {
+            if (isOpen()) {
+                holding.noteFullness(app, isFull);
+            }
+        });
+    }
+
+    @Override
     public void jobChanged(JobResult result) {
         ownership.context().scheduler().execute(() -> {
             if (mayCommit) {

@@ -82,6 +82,7 @@ public final class Holding implements Tenure {
     private final OrderRunner orders;
     private final HeldDefinitions definitions;
     private final JobResults jobs;
+    private final FullVolumes fullVolumes = new FullVolumes();
     private final UnaskedWakes unaskedWakes;
     private final Inquest inquest;
     private final Handover handover;
@@ -326,6 +327,16 @@ public final class Holding implements Tenure {
 
     HeldDefinitions definitions() {
         return definitions;
+    }
+
+    void noteFullness(AppRef app, boolean isFull) {
+        if (ownership.roster().format() >= Format.V5) {
+            fullVolumes.note(app, isFull, binding.fullVolumes());
+        }
+    }
+
+    Stream<AppRef> fullVolumes() {
+        return fullVolumes.over(binding.fullVolumes());
     }
 
     JobResults jobs() {
@@ -633,7 +644,13 @@ public final class Holding implements Tenure {
             faults.addTo(failed, leaving, now);
         }
         return definitions
-                .addTo(jobs.addTo(binding.next(context.uniqueId()).suspicion(inquest.next()), leaving), leaving)
+                .addTo(
+                        jobs.addTo(
+                                fullVolumes
+                                        .addTo(binding.next(context.uniqueId()))
+                                        .suspicion(inquest.next()),
+                                leaving),
+                        leaving)
                 .byOwner()
                 .failedStarts(failed);
     }

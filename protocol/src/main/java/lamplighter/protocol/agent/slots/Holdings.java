@@ -23,6 +23,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
@@ -277,7 +278,11 @@ public final class Holdings {
         return new Beat.Load(
                 held.size(),
                 digest,
-                apps.usage(),
+                apps.usage()
+                        .withFullVolumes(held.values().stream()
+                                .flatMap(Holding::fullVolumes)
+                                .map(AppRef::name)
+                                .toList()),
                 AppLoad.withOthers(
                         listedApps(),
                         takerWaits().flatMap(wait -> wait.apps().stream()).map(AwakeApp::load)),

@@ -33,6 +33,13 @@ public record Usage(
         return new Usage(limits, slots, refused, use.open() == 0 && use.lost().isEmpty() ? null : use);
     }
 
+    /** @param apps whose volumes are known to be nearly full, open or not */
+    public Usage withFullVolumes(List<String> apps) {
+        return apps.isEmpty()
+                ? this
+                : new Usage(limits, slots, refused, (volumes == null ? VolumeUse.NONE : volumes).withFull(apps));
+    }
+
     /** @param apps all that are awake or wait to be, listed in the beat or not */
     public static Usage of(List<AppLoad> apps, Cost limits, int refused) {
         var slots = new TreeMap<Integer, SlotLoad>();

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * The volumes that a box, or a fleet, has open. It is only for reports.
  *
  * @param stuck those whose save is overdue
- * @param nearlyFull those that have used nine tenths of their quota of bytes or of files
+ * @param nearlyFull those that have used nine tenths of their quota of bytes or of files, open or not
  * @param examples the apps of a few of those
  * @param lost the latest few times that writes had to be given up, within about an hour
  */
@@ -51,6 +51,19 @@ public record VolumeUse(
 
     public VolumeUse saving(int perMinute) {
         return new VolumeUse(open, bytes, perMinute, stuck, nearlyFull, examples, lost);
+    }
+
+    VolumeUse withFull(List<String> apps) {
+        List<String> all =
+                Stream.concat(examples.stream(), apps.stream()).distinct().toList();
+        return new VolumeUse(
+                open,
+                bytes,
+                savesPerMinute,
+                stuck,
+                Math.max(nearlyFull, all.size()),
+                all.stream().limit(MOST_EXAMPLES).toList(),
+                lost);
     }
 
     public VolumeUse losing(List<Loss> losses) {

@@ -24,6 +24,7 @@ import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.calls.VerifiedRead;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param declined apps that were too busy for the last {@link Order.Lull} that was asked of them
  * @param unprepared the last few orders to prepare an app that have failed, in this generation
  * @param restarted the requests of the last few restarts that callers may repeat
+ * @param fullVolumes a few apps whose volumes were nearly full when they were last open. It is only for reports.
  */
 public record Binding(
         int slot,
@@ -74,6 +76,7 @@ public record Binding(
 
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Order.Unprepared> unprepared,
         @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> restarted,
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<AppRef> fullVolumes,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         SortedMap<AppId, FailedStarts> failedStarts,
@@ -106,6 +109,7 @@ public record Binding(
                 null,
                 "first placed",
                 now,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

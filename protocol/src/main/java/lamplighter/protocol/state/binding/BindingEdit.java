@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.roster.Owner;
@@ -31,6 +32,7 @@ public final class BindingEdit {
     private final List<AppId> declined;
     private final List<Order.Unprepared> unprepared;
     private final List<String> restarted;
+    private final List<AppRef> fullVolumes;
     private final SortedMap<AppId, FailedStarts> failedStarts;
 
     private long generation;
@@ -54,6 +56,7 @@ public final class BindingEdit {
         declined = new ArrayList<>(base.declined());
         unprepared = new ArrayList<>(base.unprepared());
         restarted = new ArrayList<>(base.restarted());
+        fullVolumes = new ArrayList<>(base.fullVolumes());
         failedStarts = new TreeMap<>(base.failedStarts());
         generation = base.generation();
         claims = base.claims();
@@ -92,10 +95,22 @@ public final class BindingEdit {
                 restarted.stream()
                         .skip(Math.max(0, restarted.size() - RESTARTS_KEPT))
                         .toList(),
+                List.copyOf(fullVolumes),
                 failedStarts,
                 suspicion,
                 fences,
                 state);
+    }
+
+    public void volumeIsFull(AppRef app, boolean isFull) {
+        forgetFullVolume(app.id());
+        if (isFull) {
+            fullVolumes.add(app);
+        }
+    }
+
+    private void forgetFullVolume(AppId app) {
+        fullVolumes.removeIf(full -> full.id().equals(app));
     }
 
     /** Marks it as a box's write. */
@@ -228,6 +243,7 @@ public final class BindingEdit {
                 case Order.EditVolume change -> {
                     if (change.edit().replaces()) {
                         failedStarts.remove(change.app()); // Other data may start where the old did not.
+                        forgetFullVolume(change.app());
                     }
                 }
                 case Order.Stop stop -> fences = fences.leaving(stop.app(), stop.version());
@@ -241,7 +257,10 @@ public final class BindingEdit {
                     failedStarts.remove(restart.app());
                     suspicion = suspicion.holding(restart.app(), null);
                 }
-                case Order.Define define -> failedStarts.remove(define.app());
+                case Order.Define define -> {
+                    failedStarts.remove(define.app());
+                    forgetFullVolume(define.app()); // Its quota may have changed.
+                }
                 case Order.Deploy deploy
                 when deploy.mayMove() && stops(due, deploy.app().id()) -> {}
                 case Order.Deploy deploy -> endDeploy(deploy, Versions.Ending.INTERRUPTED, "the app was moved");
@@ -250,6 +269,7 @@ public final class BindingEdit {
                     states.put(drop.app(), SavedState.DROPPED);
                     fences = fences.leaving(drop.app(), null);
                     failedStarts.remove(drop.app());
+                    forgetFullVolume(drop.app());
                     suspicion = suspicion.holding(drop.app(), null);
                 }
                 case Order.Adopt adopt -> {

@@ -44,6 +44,7 @@ public final class ModelKeeper implements Keeper {
     private final BoxMachine machine;
     private final List<Kept> byHandle = new ArrayList<>();
     private VirtualProcess process;
+    private long measuredBytes;
 
     ModelKeeper(ModelApps apps, BoxMachine machine) {
         this.apps = apps;
@@ -53,6 +54,11 @@ public final class ModelKeeper implements Keeper {
 
     public VirtualProcess process() {
         return process;
+    }
+
+    /** From now on it says that each volume holds that much. */
+    public void measures(long bytes) {
+        measuredBytes = bytes;
     }
 
     /** Its guard ends the runs that had volumes, and starts another. */
@@ -264,7 +270,7 @@ public final class ModelKeeper implements Keeper {
 
         @Override
         public void measure() {
-            order(() -> tell(listener -> listener.measured(0, 0)));
+            order(() -> tell(listener -> listener.measured(measuredBytes, 0)));
         }
 
         @Override
