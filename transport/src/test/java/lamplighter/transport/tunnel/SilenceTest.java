@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer's window shuts at second 0, and the kernel probes it as Linux does. */
 class SilenceTest {
@@ -16,6 +17,12 @@ class SilenceTest {
     @ValueSource(ints = {2, 5, 14, 22, 27, 52, 110, 210})
     void aLossBehindAShutWindowIsFoundWithinThirtySeconds(int lostAt) {
         assertThat(givenUpAt(lostAt, true, true)).isBetween(lostAt, lostAt + 30);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/nat-loss-leaves-a-slow-readers-stream-open.md")
+    void soIsOneWhereNeitherEndReads() {
+        assertThat(givenUpAt(110, false, false)).isLessThanOrEqualTo(140);
     }
 
     @Test
