@@ -94,7 +94,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 ### Deletion
 
-- An edge with the operator's policy finishes an interrupted deletion, and looks again for late writes. Deletions and restores look in every `volume-bucket` that was ever set, even an empty one.
+- An edge with the operator's policy finishes an interrupted deletion, and looks again for late writes. Restores and `volumes orphans` look in every `volume-bucket` that was ever set, even an empty one.
 
 ## Back up and restore
 
@@ -111,7 +111,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 | The app still has a volume | It gets a snapshot first. The state and the definition that are replaced are not kept. |
 | A hostname is now another app's, or falls under a wildcard that another app has got since | It stays there, and the command names it. |
 | The app has got more hostnames since | It keeps them. |
-| Another app has taken its name | The command refuses. Give the old app a new name with `--as NAME`. |
+| Another app has taken its name | The command refuses. Give the old app a new name with `--as NAME`, which only a deleted app can get. |
 | The backup is of another cluster, which this one was not restored from | The command refuses. Add `--source-is-gone` if the app no longer runs there. |
 
 ### Into another bucket
@@ -247,10 +247,10 @@ Reads give the tag in the field `etag`, and in the header `ETag`.
 
 - **An app's id is a tag too.** It matches every version of that app, and every hostname that the app has. With several hostnames, each must match one of the tags.
 - **To name the app that is to get a hostname,** give its id as `app_id` in the `PUT`, or as `--expect-app-id`.
-- **Give each change its own request id,** such as a random UUID, which it must contain if the change has a secret. Using one for another change gets 409, except that changes to different apps' definitions are each made. After a refusal you can give it again, but a change to a definition then
+- **Give each change its own request id,** such as a random UUID, which it must contain if the change has a secret. Using one for another change gets 409 once the first has succeeded. Before format 5, a change to a definition is known only to that app's other such changes. After a refusal you can give it again, but a change to a definition then
   still means the app that it first found.
 - **Ids are remembered** for the next 10,000 writes of the catalog, the next eight changes to a definition, or the next 256 changes to boxes and settings that have conditions. `restore` forgets them all, and `recover` the last kind.
-- **`apps restart`, `move` and `confirm-lost` store their id as they end.** A repeat before then may restart the app twice.
+- **`apps confirm-lost` stores its id as it ends.** A restart, a move and a volume's commands store their app first, and a repeat keeps to it.
 
 ## Buckets
 

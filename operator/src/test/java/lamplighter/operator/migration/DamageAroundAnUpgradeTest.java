@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import lamplighter.operator.Progress;
 import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.LostStateRestore;
+import lamplighter.operator.fleet.ClusterSettings;
 import lamplighter.operator.fleet.Init;
 import lamplighter.operator.recovery.Recovery;
 import lamplighter.operator.recovery.RiderPolicy;
@@ -185,8 +186,16 @@ class DamageAroundAnUpgradeTest {
     void theBoxesOfAConvertedClusterRejoinARestoreOntoAnEmptyDisk() {
         old.backUp();
         old.upgrade();
-        OldBucket.Contents expected = old.contents();
+        OldBucket.Contents before = old.contents();
         TestCluster fleet = old.fleet();
+        // The cluster gets a new id, and remembers its former one.
+        String former = world.await(ClusterSettings.show(fleet.context)).id();
+        var expected = new OldBucket.Contents(
+                before.hostnames(),
+                before.ids(),
+                before.states(),
+                before.settings().withAncestor(former),
+                before.drained());
         fleet.startBoxes("b0");
         long generation = fleet.serving("shop.example").generation();
         world.keys("").forEach(world::erase);
