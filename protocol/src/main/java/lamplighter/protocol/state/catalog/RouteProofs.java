@@ -42,10 +42,13 @@ public final class RouteProofs {
         return sum == loggedDigests.getOrDefault(Hashes.of(name), 0L);
     }
 
-    /** An app that is leaving gets none, since its fence has this very version. One with a definition needs none. */
+    /**
+     * An app that is leaving gets none, since its fence has this very version. A row that is {@code defined} does get one, since its app
+     * may still have neither a definition nor a state.
+     */
     int of(AppRow intact) {
         boolean stays = intact.status() == AppRow.Status.LIVE || intact.status() == AppRow.Status.MOVED;
-        return stays && !intact.defined() ? proof(intact.id(), intact.slot(), versionDigest) : Route.NO_PROOF;
+        return stays ? proof(intact.id(), intact.slot(), versionDigest) : Route.NO_PROOF;
     }
 
     private static int proof(AppId app, int slot, long versionDigest) {

@@ -90,6 +90,16 @@ class RouteProofsTest {
                 .isEqualTo(Route.NO_PROOF);
     }
 
+    /** As after a resumption, or a first deploy that failed. Without a proof it could not wake in a ride. */
+    @Test
+    void anAppThatMayHaveADefinitionHasOne() {
+        var app = new AppRow(name(0), id(0), 2, 0, AppRow.Status.LIVE, null, VERSION).withDefined(true);
+
+        int proof = catalog(List.of(buffer, leaf), List.of(app)).lookupWithProof(name(0)).proof();
+
+        assertThat(proves(app.ref(), 2, VERSION, proof)).isTrue();
+    }
+
     private static Catalog.@Nullable Lookup lookUpUnlessItFails(Catalog catalog, String name) {
         try {
             return catalog.lookupWithProof(name);
