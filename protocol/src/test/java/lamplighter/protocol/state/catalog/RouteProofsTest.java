@@ -95,7 +95,9 @@ class RouteProofsTest {
     void anAppThatMayHaveADefinitionHasOne() {
         var app = new AppRow(name(0), id(0), 2, 0, AppRow.Status.LIVE, null, VERSION).withDefined(true);
 
-        int proof = catalog(List.of(buffer, leaf), List.of(app)).lookupWithProof(name(0)).proof();
+        int proof = catalog(List.of(buffer, leaf), List.of(app))
+                .lookupWithProof(name(0))
+                .proof();
 
         assertThat(proves(app.ref(), 2, VERSION, proof)).isTrue();
     }
