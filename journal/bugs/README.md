@@ -7,20 +7,20 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 | subject | open | limits | closed |
 |---|---|---|---|
-| [Tests and tools](#tests-and-tools) | 0 | 0 | 29 |
-| [Volumes](#volumes) | 1 | 2 | 0 |
+| [Tests and tools](#tests-and-tools) | 0 | 0 | 31 |
+| [Volumes](#volumes) | 2 | 2 | 39 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
-| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 43 |
-| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 1 | 1 | 38 |
-| [Backups and damage](#backups-and-damage) | 3 | 5 | 88 |
-| [Images and containers](#images-and-containers) | 5 | 0 | 40 |
-| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 1 | 0 | 34 |
-| [HTTP](#http) | 3 | 3 | 53 |
-| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 1 | 1 | 75 |
-| [Stores](#stores) | 1 | 3 | 19 |
-| [Stopping and isolating apps](#stopping-and-isolating-apps) | 2 | 4 | 50 |
-| [Placement and starts](#placement-and-starts) | 8 | 0 | 59 |
-| [Leases and failover](#leases-and-failover) | 10 | 2 | 53 |
+| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 44 |
+| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 1 | 39 |
+| [Backups and damage](#backups-and-damage) | 3 | 5 | 97 |
+| [Images and containers](#images-and-containers) | 5 | 0 | 52 |
+| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 1 | 0 | 41 |
+| [HTTP](#http) | 4 | 3 | 57 |
+| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 1 | 1 | 81 |
+| [Stores](#stores) | 2 | 3 | 20 |
+| [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 53 |
+| [Placement and starts](#placement-and-starts) | 8 | 0 | 61 |
+| [Leases and failover](#leases-and-failover) | 11 | 2 | 54 |
 
 ## Tests and tools
 
@@ -53,19 +53,64 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K37: a test of the heap failed on a busy machine](K37-heap-test-fails-on-a-busy-machine.md)
 - [K38 and K39: checks that were weaker than the promises](K38-checks-weaker-than-the-promises.md)
 - [K84: an app's blank lines are dropped](K84-logs-drop-blank-lines.md)
+- [An app that closes its port for five seconds is killed](app-that-relistens-in-5s-is-killed.md)
 - [Leads from the test of backups](leads-from-the-test-of-backups.md)
 - [Leads from the independent test of the guard in 0.6.0](leads-from-the-test-of-the-guard.md)
+- [One app's refusal was given to other customers' calls](one-apps-refusal-is-given-to-its-neighbours.md)
 
 ## Volumes
 
 **Open**
 
 - [An heir misses a forgotten save that a beat or an edge knew of](heir-misses-a-known-save.md)
+- [A cache disk that stalls in a read hangs the keeper](stalled-read-hangs-the-keeper.md)
 
 **Limits**
 
 - [An heir serves a volume whose last saves the store has forgotten](forgotten-save.md)
 - [A live SQLite file can show unsaved bytes to a reader that passes for SQLite](unlocked-read-of-a-database.md)
+
+**Closed**
+
+- [The API set a `volume-bucket` that the doctor had not seen](api-sets-a-volume-bucket-unexamined.md)
+- [A backup held one day's state with another's volume](backup-mixes-two-times.md)
+- [An app on its box's image got no volume](box-image-gets-no-volume.md)
+- [A box that cannot open volumes keeps their apps dark, and their visitors waiting (fixed)](box-without-its-volume-bucket-keeps-apps-dark.md)
+- [A database could never finish its recovery on a volume](busy-postgres-never-comes-back.md)
+- [The cleaner made a whole volume unreadable](cleaning-makes-an-unreadable-index.md)
+- [Reads that waited for the bucket held up all others](cold-reads-block-a-ride.md)
+- [An image with a very deep `VOLUME` killed boxes](deep-volume-path-kills-boxes.md)
+- [A stop killed an app that was saving to its volume](deploy-kills-redis-as-it-saves.md)
+- [A `VOLUME` with dots, or behind a link, was dropped in silence](dotted-volume-is-dropped.md)
+- [An early run gave up on its database unseen, and then served without it](early-run-gives-up-unseen.md)
+- [A failed deploy filled the volume, or spoilt the next deploy](failed-deploy-fills-the-volume.md)
+- [Writing a large index killed the keeper](flattening-an-index-kills-the-keeper.md)
+- [A restore into another bucket replaced the source's volumes](going-back-after-a-restore-elsewhere-loses-files.md)
+- [The import of an empty folder wiped the volume](import-of-an-empty-folder-wipes-the-volume.md)
+- [An interrupted `cluster move` barred new volumes for good](interrupted-proposal-bars-volumes-for-good.md)
+- [A job with a volume ran again after an outage](job-runs-again-after-an-outage.md)
+- [A keeper's death darkens an app for its stop timeout](keepers-death-darkens-an-app-for-its-stop-timeout.md)
+- [A box took volumes on a kernel that shows stale pages](kernel-shows-stale-pages.md)
+- [A lazy file lost writes that were synced](lazy-example-loses-synced-writes.md)
+- [A listing never ended while its entries were renamed](listing-never-ends.md)
+- [Stores into a mapping vanished beyond the quota](mapped-writes-past-the-quota-vanish.md)
+- [`cluster move` left volumes under a prefix of the old bucket](move-leaves-volumes-under-a-prefix.md)
+- [After `cluster move`, an edge looked for volumes at the old store](moved-edge-looks-for-volumes-at-the-old-store.md)
+- [A volume's files were born in 1970](new-files-are-born-in-1970.md)
+- [A backup of format 3 detached a volume](old-backup-detaches-a-volume.md)
+- [An orphaned volume was hidden, and then deleted](orphan-is-hidden-and-then-deleted.md)
+- [An outage cut an acknowledged upload, to an app with a volume or after an upgrade](outage-cuts-an-acknowledged-upload-to-a-volume.md)
+- [A move dropped a volume's last save](outage-in-a-move-drops-the-last-save.md)
+- [Over a slow link, a restore of volumes hardly advanced](restore-over-a-slow-link-never-ends.md)
+- [A keeper that was short of memory refused even small volumes](short-keeper-refuses-small-volumes.md)
+- [A lapse killed an app that waited for its volume](short-outage-kills-an-app-that-writes.md)
+- [A snapshot kills an app on a slow link (fixed)](snapshot-kills-an-app-on-a-slow-link.md)
+- [Files with holes overwrote each other in a volume's export](sparse-files-overwrite-each-other-in-an-export.md)
+- [A stalled cache disk left an app dark](stalled-disk-strands-an-app.md)
+- [`status` missed full and unsaveable volumes](status-misses-full-and-unsaveable-volumes.md)
+- [A stop lost stores into a volume's mapped file](stop-loses-mapped-pages.md)
+- [A volume grew past what its box would open again](volume-is-too-large-to-open-again.md)
+- [A volume that was made during a move stayed at the old store](volume-made-during-a-move-is-left-at-the-old-store.md)
 
 ## The Java library and drivers
 
@@ -178,16 +223,18 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K61: a raise during a ride repeats a generation](K61-raise-during-a-ride-repeats-a-generation.md)
 - [K64: an outage during `cluster move` delays a seal](K64-outage-in-a-move-delays-a-seal.md)
 - [K73: with witnesses, a lost site overruns the throttle (fixed)](K73-witnessed-lost-site-overruns-the-throttle.md)
+- [An app that was resumed cannot wake in a ride (fixed)](resumed-app-cannot-wake-in-a-ride.md)
 
 ## Upgrades and changes of bucket
 
 **Open**
 
+- [An image that 0.7.0 unpacked goes to the first repository that asks](first-to-ask-gets-an-old-image.md)
 - [After an upgrade, `apps logs` loses a box's lines once it is idle (open)](idle-guard-takes-its-lines.md)
 
 **Limits**
 
-- [G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed on a sound store; the rest is a limit)](G109-only-copy-of-a-page-is-dropped.md)
+- [G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed)](G109-only-copy-of-a-page-is-dropped.md)
 
 **Closed**
 
@@ -229,14 +276,15 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N14, N19, N34: 600 boxes on one starved machine](N14-starved-fleets.md)
 - [N28: an upgrade in place can lose a signal](N28-upgrade-loses-a-signal.md)
 - [Seed 82000038: `restore` gives up beside `cluster move`](seed-82000038-restore-gives-up-beside-a-cluster-move.md)
+- [A slow read during `cluster upgrade` marked the bucket as a copy](slow-read-in-a-raise-makes-the-bucket-a-copy.md)
 
 ## Backups and damage
 
 **Open**
 
 - [G200: two recoveries of 600 boxes outlast the simulator's last check (open)](G200-two-recoveries-outlast-the-last-check.md)
-- [G543: a release that the store forgot left its slot dark (narrowed)](G543-forgotten-release-leaves-a-slot-dark.md)
 - [K56: a repeated `recover` doubts the bucket (open)](K56-repeated-recover-doubts-the-bucket.md)
+- [X8: a restore into an emptied former bucket makes a second fleet](X8-emptied-former-bucket.md)
 
 **Limits**
 
@@ -318,6 +366,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [G466: `backup` did not wait for a lost binding](G466-backup-does-not-wait-for-a-binding.md)
 - [G492: a stalled `restore`, `recover` or `apps confirm-lost` ran after a later recovery](G492-late-restore-follows-its-repeat.md)
 - [G513: a restart forgot a stranded session](G513-restart-forgets-a-stranded-session.md)
+- [G543: a release that the store forgot left its slot dark (fixed)](G543-forgotten-release-leaves-a-slot-dark.md)
 - [G562: a socket that ended during a listing was forgotten](G562-socket-forgotten-during-a-listing.md)
 - [G581: after a key's rotation, a rollback went back two versions](G581-rollback-after-a-rotation-goes-two-back.md)
 - [G582: a rotation of the key for secrets spoilt earlier backups](G582-rotation-spoils-earlier-backups.md)
@@ -335,7 +384,15 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K60: `recover` drops the state of an app that was imported again](K60-recover-drops-an-app-imported-again.md)
 - [K65: an import after a restore makes empty apps](K65-import-after-a-restore-makes-empty-apps.md)
 - [A forgotten app starts a second copy](forgotten-app-starts-a-second-copy.md)
+- [An imported id let a second copy be restored](imported-id-lets-a-second-copy-be-restored.md)
+- [A restore that an import overtook left the app stopped](overtaken-restore-leaves-the-app-stopped.md)
+- [`restore --app` kept files from after the backup](restore-app-keeps-later-files.md)
+- [`restore --as` overwrote the living app](restore-as-overwrites-the-living-app.md)
+- [A restored app ran the newer version](restored-app-runs-the-newer-version.md)
+- [An heir serves the files that a restore or an import has replaced (fixed)](restored-app-serves-the-replaced-files.md)
 - [Seed 5033813: an import starts a forgotten app empty](seed-5033813-import-empties-a-forgotten-app.md)
+- [A sign-up during a restore got another customer's app](sign-up-during-a-restore-gets-another-customers-app.md)
+- [A stale tag matched again after a restore](stale-tag-matches-after-a-restore.md)
 
 ## Images and containers
 
@@ -388,7 +445,19 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K41: a container reaches its machine through a prefix that is local](K41-container-reaches-a-local-prefix.md)
 - [K47: no container starts if the box's cgroup in v1's freezer is private](K47-private-freezer-cgroup-stops-containers.md)
 - [N6: a daemon's late container runs after the box's unit has stopped](N6-late-container-after-the-unit-stops.md)
+- [An image could take the box's memory, or evict every unused image](image-takes-the-memory-or-the-inodes.md)
+- [A known digest opened a neighbour's private layer](known-digest-opens-a-private-layer.md)
+- [A link that came up after a container box made its machine a router](later-link-makes-the-machine-a-router.md)
+- [A name that was not UTF-8 in an image's folder stopped the app](latin-1-name-in-a-volume-stops-the-app.md)
+- [An app ran with other files than its layer has](layer-shows-other-files.md)
+- [A long partition leaves a container's busy sessions open for good](long-partition-leaves-sessions-for-good.md)
+- [The kernel's cache of names was billed as a container's memory](name-cache-is-billed-as-memory.md)
+- [One container's unanswered lookups broke its neighbours' DNS](neighbours-lookups-break-dns.md)
+- [A container's program with the file capability NET_RAW could not start](program-marked-net-raw-cannot-start.md)
+- [A registry's renewed password was ignored for ten minutes](renewed-login-is-ignored.md)
 - [A box that shuts down gave an app to a slow taker, though its standing heir had the image](shutdown-waits-for-a-slow-taker.md)
+- [One customer's slow registry stopped its neighbours' downloads](slow-registry-darkens-a-neighbour.md)
+- [A registry's redirect had a tag looked up without TLS](tag-is-looked-up-without-tls.md)
 
 ## Deploys, jobs and secrets
 
@@ -431,7 +500,14 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [G586: a finished job was run again on other boxes](G586-finished-job-is-run-again.md)
 - [G634: a request id that is reused with another secret counted as a repeat](G634-request-id-ignores-a-secrets-value.md)
 - [K83: a failed deploy's event quotes the ready path](K83-failed-deploy-quotes-the-ready-path.md)
+- [A box with `--always-on` repeated a finished job](always-on-box-repeats-a-finished-job.md)
+- [A deploy hid a folder behind a link](deploy-hides-a-folder-behind-a-link.md)
+- [`apps exec` ran the job, and not the command](exec-runs-the-job-and-not-the-command.md)
+- [A fallback ran without its own folder](fallback-runs-without-its-folder.md)
+- [A job that had finished ran again after a move or a drain](job-runs-again-after-a-move.md)
+- [A job ran for a time that it should have skipped](move-runs-a-time-that-was-skipped.md)
 - [Seed 6100295: a run returns beside an unconfirmed set](seed-6100295-run-returns-beside-an-unconfirmed-set.md)
+- [A set version with a bad folder had no fallback](set-with-a-bad-folder-has-no-fallback.md)
 
 ## HTTP
 
@@ -440,6 +516,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [F131: a busy Node app that closed a kept connection failed the request on it](F131-node-app-closes-kept-connections.md)
 - [F146: a busy uvicorn app starved](F146-busy-uvicorn-app-starves.md)
 - [K30: an edge past its peak shed no load](K30-overloaded-edge-sheds-nothing.md)
+- [A NAT's loss leaves the stream of a slow reader open](nat-loss-leaves-a-slow-readers-stream-open.md)
 
 **Limits**
 
@@ -502,6 +579,10 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K14: a chunked upload reached the app as an empty body](K14-chunked-upload-arrives-empty.md)
 - [K82: the HAProxy example never enables a box again](K82-haproxy-never-enables-a-box-again.md)
 - [N24: a path that loses only large packets hung a box's requests](N24-narrow-path-hangs-requests.md)
+- [A node whose standard streams are closed has its own files in their place](closed-streams-become-the-programs-files.md)
+- [An app's 202 left after the app had died without the upload](dead-apps-202-is-sent-after-its-death.md)
+- [A reply overtook stores into a mapped file](reply-overtakes-a-mapped-store.md)
+- [Over a slow link, nothing was ever saved](slow-link-saves-nothing.md)
 
 ## Hostnames, commands and the API
 
@@ -590,12 +671,19 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K43: many names that leave an app at once cut its other requests](K43-many-names-cut-an-apps-requests.md)
 - [K63: an app that is imported again runs before it is raised](K63-imported-app-runs-before-its-raise.md)
 - [K74: a large import held up other changes, even if it died](K74-dead-import-holds-up-changes.md)
+- [`apps exec` for a rehearsal ran in the real fleet](exec-for-a-rehearsal-runs-in-the-real-fleet.md)
+- [A command of `apps exec` is killed for input that it left unread](exec-is-killed-for-input-that-it-left.md)
+- [`apps exec` loses a variable to a flag of its command](exec-loses-a-variable-to-its-commands-flag.md)
+- [`apps exec` of a missing program looks like a call that was cut off](exec-of-a-typo-looks-cut-off.md)
+- [An import under a used request id was confirmed, and dropped](import-with-a-used-id-is-confirmed-and-dropped.md)
+- [Usage misses an import into a sleeping app (fixed)](usage-misses-an-import.md)
 
 ## Stores
 
 **Open**
 
 - [F62: on MinIO, a box that dies while writing the roster stalls every commit](F62-minio-lock-stalls-every-commit.md)
+- [A save can hold a later store into a mapping without an earlier one](save-tears-unconfirmed-stores.md)
 
 **Limits**
 
@@ -624,12 +712,14 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K7: `init` on an emptied bucket started generations at 1 again](K7-init-restarts-generations.md)
 - [K13: two fleets on one machine killed each other's apps](K13-two-fleets-kill-each-others-apps.md)
 - [K85: two `up` that start together may share a store](K85-two-local-fleets-share-a-store.md)
+- [Seed 93108172: a store's old disk is served, because it has another cluster id (fixed)](seed-93108172-old-disk-has-another-id.md)
 
 ## Stopping and isolating apps
 
 **Open**
 
 - [N2: after a pause by cgroup v2's freezer, an app's daemon ran for an instant](N2-daemon-runs-for-an-instant-after-a-pause.md)
+- [A flush leaves a router behind, if both agent and guard were killed](flush-after-a-double-kill-leaves-a-router.md)
 - [A signal made `setpgid` fail (partly open)](signal-interrupts-setpgid.md)
 
 **Limits**
@@ -689,6 +779,9 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K39: a pause by cgroup v1's freezer lets apps run for an instant](K39-v1-freezer-runs-apps-for-an-instant.md)
 - [K66: a new guard is given up while it warms up](K66-new-guard-is-given-up-as-it-warms-up.md)
 - [N18: `GuardIT` failed now and then, and an agent that had lost its guard could wait for ever](N18-guardit-fails-now-and-then.md)
+- [Nested processes with many open files stalled the guard](nested-processes-stall-the-guard.md)
+- [A process's name killed the guard](process-name-kills-the-box.md)
+- [A repair did not end a failing app's pause](restored-app-is-still-refused.md)
 - [A late box wrote its beat over the frozen one in a move](seed-93004222-beat-thaws-in-the-source.md)
 - [A binding that the target lost was copied again from the source](seed-93106238-lost-binding-is-copied-again.md)
 
@@ -765,7 +858,9 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K53: a pool with a bad link puts off every seal](K53-lossy-pool-puts-off-every-seal.md)
 - [K81: a gap in followed logs is marked in the wrong place](K81-gap-in-logs-is-misplaced.md)
 - [N15: a storm of wakes on shared cores never ends](N15-wake-storm-collapses.md)
+- [X7: a repeated restart or move acted twice](X7-repeated-restart-acts-twice.md)
 - [The SQLite example's prepare step held up a drain](example-prepare-holds-a-drain.md)
+- [The logs hide a gap after a change of pool](logs-hide-a-gap-after-a-change-of-pool.md)
 
 ## Leases and failover
 
@@ -779,6 +874,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K34: at 3,000 boxes, a storm of commits stretches leases and times out (open)](K34-commits-at-3000-boxes.md)
 - [K72: a huge fleet with no edge congests the bucket (open)](K72-huge-fleet-with-no-edge-congests-the-bucket.md)
 - [N23: a commit that hangs on one key keeps its slot (partly open)](N23-one-key-hangs.md)
+- [X6: a mistyped `--app` makes a new app](X6-mistyped-app-is-made.md)
 - [Heirs that die in turn on a long lease miss the 60 s (narrowed)](heirs-die-in-turn-on-a-long-lease.md)
 - [An app that has only just started does not start early (open)](young-run-does-not-start-early.md)
 
@@ -842,3 +938,4 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K59: a read that was sent again is called refused](K59-resent-read-is-called-refused.md)
 - [K62: a stand-in keeps a slot whose apps it may not run](K62-stand-in-keeps-a-slot-dark.md)
 - [K80: a box bills for time without its lease](K80-box-bills-without-its-lease.md)
+- [A box that is cut off keeps its apps' database locks](cut-off-box-keeps-its-database-locks.md)
