@@ -113,7 +113,7 @@ final class App {
             request.refuseForApp("suspended", "The app is suspended.");
             return;
         }
-        if (request.isExec() && job.isKnownToBe(versions.settled())) {
+        if (request.isExec() && !(phase instanceof Phase.Serving) && job.isKnownToBe(versions.settled())) {
             request.refuseForApp(
                     APP_FAILED,
                     "The app has a schedule and has never listened, so it is a job, and a command does not start it.");
@@ -178,6 +178,9 @@ final class App {
         if (versions.settled().schedule().isEmpty()) {
             job.callOff();
             wants.remove(Want.SCHEDULE);
+        } else if (phase instanceof Phase.Serving(WatchedRun run)
+                && versions.settled().startsAs(run.definition())) {
+            job.listensAs(versions.settled());
         }
         boolean allowed = box.objectionTo(versions.settled()) == null;
         if (allowed) {

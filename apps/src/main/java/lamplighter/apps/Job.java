@@ -155,10 +155,19 @@ final class Job {
             record(endTry(run, how, null));
         } else if (isOwed() && !(how == Status.LISTENED && listens(run.definition()))) {
             record(nextTry(run.definition()).ended(how, 0, null));
-        } else if (last == null && how == Status.LISTENED && mayBe(run.definition())) {
-            record(new JobResult(NO_TIME, how, 0, 0, run.definition().version(), box.name(), 0, null, true, null));
+        } else if (how == Status.LISTENED) {
+            listensAs(run.definition());
         }
         due = null;
+    }
+
+    /** That version is a server's. Nothing is stored unless it has a schedule, and would otherwise be taken for a job. */
+    void listensAs(Definition version) {
+        if (is(version) && !isOwed()) {
+            StoreTime time = last == null ? NO_TIME : last.due();
+            StoreTime skipped = last == null ? null : last.skipped();
+            record(new JobResult(time, Status.LISTENED, 0, 0, version.version(), box.name(), 0, null, true, skipped));
+        }
     }
 
     /**

@@ -138,6 +138,23 @@ class JobTest {
     }
 
     @Test
+    void aServerThatIsGivenAScheduleAsItServesStaysAServer() {
+        job.definition = definition(1);
+        job.visit();
+        box.pass(2);
+
+        job.definition = definition(2, "schedule", "0 * * * *");
+        box.apps.redefine(job, new NextRun(job.definition, null), () -> {});
+        box.pass(400);
+        assertThat(box.awake()).isEmpty();
+        var command = job.get(TestBox.EXEC, Duration.ofMillis(10));
+        box.pass(2);
+
+        assertThat(command).isCompletedWithValue("200 from version 2");
+        assertThat(job.job.status()).isEqualTo(Status.LISTENED);
+    }
+
+    @Test
     void aBoxThatKeepsAppsOnRunsAJobOnlyAtItsTimes() {
         var keepsOn = new TestBox(definition(0, "always-on", "on"));
         TestApp its = keepsOn.app("job");
