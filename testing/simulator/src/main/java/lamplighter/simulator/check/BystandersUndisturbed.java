@@ -69,7 +69,7 @@ final class BystandersUndisturbed extends Checker {
 
     /** That is a failed start. */
     @Override
-    public void openingWasLate(String volume) {
+    public void openingFailed(String volume) {
         history.catalog().apps().stream()
                 .filter(app -> history.versionsOf(app).hasVolume(volume))
                 .forEach(app -> mayMove(app.name()));

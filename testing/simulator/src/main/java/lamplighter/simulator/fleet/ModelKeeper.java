@@ -104,7 +104,7 @@ public final class ModelKeeper implements Keeper {
         private final List<Listener> listeners = new ArrayList<>();
 
         private Scheduler.Timer reading = Scheduler.Timer.NONE;
-        private Scheduler.Timer lateOpening = Scheduler.Timer.NONE;
+        private boolean isOpening;
         private @Nullable View view;
         private lamplighter.volume.@Nullable Volume opened;
         private @Nullable Runnable endRun;
@@ -158,11 +158,8 @@ public final class ModelKeeper implements Keeper {
 
         @Override
         public void open(long generation, long floor) {
-            lateOpening = apps.traffic.after(LATE_OPENING, () -> {
-                if (!hasEnded) {
-                    machine.fleet.observer().openingWasLate(id());
-                }
-            });
+            isOpening = true;
+            apps.traffic.after(LATE_OPENING, this::failOpening);
             order(() -> {
                 reading.cancel();
                 var _ = store.open(
@@ -179,6 +176,12 @@ public final class ModelKeeper implements Keeper {
             });
         }
 
+        private void failOpening() {
+            if (isOpening && !hasEnded) {
+                machine.fleet.observer().openingFailed(id());
+            }
+        }
+
         private void opened(lamplighter.volume.Volume volume, boolean isUnchanged) {
             opened = volume;
             if (wasMounted && !isUnchanged) {
@@ -191,7 +194,7 @@ public final class ModelKeeper implements Keeper {
             saved = isHeld ? saved : 0;
             long mark = volume.mark().sequence();
             tell(listener -> {
-                lateOpening.cancel();
+                isOpening = false;
                 listener.opened(mark);
             });
             makeEdits();
@@ -292,6 +295,9 @@ public final class ModelKeeper implements Keeper {
         private void end(Cause cause, String reason) {
             if (hasEnded) {
                 return;
+            }
+            if (cause == Cause.FAILED) {
+                failOpening();
             }
             hasEnded = true;
             written = cause == Cause.CLOSED && written == saved ? written : Long.MAX_VALUE;

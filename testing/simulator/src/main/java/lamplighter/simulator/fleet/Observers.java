@@ -207,9 +207,9 @@ final class Observers implements Observer {
     }
 
     @Override
-    public void openingWasLate(String volume) {
+    public void openingFailed(String volume) {
         for (Observer observer : all) {
-            observer.openingWasLate(volume);
+            observer.openingFailed(volume);
         }
     }
 
