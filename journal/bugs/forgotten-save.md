@@ -8,4 +8,4 @@ store forgets the save. The bucket and every living node are the same in both. T
 **What is noticed.** The owner's next save is refused. An heir refuses a head that is older than the app's record, the owner's last beat, or a reply that a living edge has carried.
 [The design](../forgotten-saves.md) has the costs.
 
-The proof does not cover [saves that a beat or an edge knew of](heir-misses-a-known-save.md).
+The proof does not cover [saves that a beat, an edge or a node's disk knew of](heir-misses-a-known-save.md). Those are found, even after the heir has opened the volume.

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -20,7 +19,6 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.VolumeKeys;
-import lamplighter.protocol.state.app.VolumeMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +37,9 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     /** After the claim, an app that is wanted asks for its volume once it has read its state. */
     private static final Duration KEPT_AFTER_CLAIM = LoadedVolume.LONGEST_WAIT;
 
-    /** Beyond it, those that were heard of first are forgotten. */
-    private static final int MOST_MARKS = 16_384;
-
     private record Expected(Notice notice, LoadedVolume volume) {}
 
+    final HeardMarks marks = new HeardMarks();
     final VolumeSurvey survey;
     final LostWrites lost;
     /** Whether a head may name a checkpoint, as from bucket format 5. Any thread may set it. */
@@ -54,9 +50,6 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     private final AppEvents events;
     private final Map<AppId, Expected> expected = new LinkedHashMap<>();
     private final Set<HeldVolume> resting = new LinkedHashSet<>();
-
-    /** What earlier owners' beats and replies have told. */
-    private final SequencedMap<String, Long> marks = new LinkedHashMap<>();
 
     BoxVolumes(BoxContext box, AppHost host) {
         this.box = box;
@@ -98,18 +91,6 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         }
         loaded.close();
         return null;
-    }
-
-    void hear(VolumeMark told) {
-        marks.merge(told.volume(), told.mark(), Math::max);
-        if (marks.size() > MOST_MARKS) {
-            marks.pollFirstEntry();
-        }
-    }
-
-    /** The least mark that the volume's head must have. */
-    long floorOf(AppVolume stored) {
-        return Math.max(stored.mark(), marks.getOrDefault(VolumeMark.of(stored).volume(), 0L));
     }
 
     LoadedVolume load(AppVolume stored) {
@@ -211,7 +192,8 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
                     && notice.binding().sequence() == sequence - 1
                     && notice.binding().orders().isEmpty()
                     && notice.wasInUse()) {
-                ahead.volume().open(notice.generation(), floorOf(ahead.volume().volume()));
+                ahead.volume()
+                        .open(notice.generation(), marks.floorOf(ahead.volume().volume()));
             }
         }
     }
@@ -241,7 +223,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     void closeExpected() {
         List<Expected> all = List.copyOf(expected.values());
         expected.clear();
-        marks.clear(); // A recovery may be what has ended it.
+        marks.clear();
         all.forEach(ahead -> ahead.volume().close());
     }
 }

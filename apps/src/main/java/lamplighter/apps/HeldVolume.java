@@ -56,6 +56,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     private final AppTenure tenure;
     private final Scheduler traffic;
     private final Consumer<String> ended;
+    private final Runnable markWatcher = this::compareMarks;
     private @Nullable LoadedVolume loaded;
     private @Nullable Loss loss;
 
@@ -108,6 +109,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (loaded != null && !isCurrent(loaded, stored)) {
             close();
         }
+        watchMarks();
         if (loaded != null && loaded.isOpen() && recorded > 0) {
             reply.accept(new Opening.Open(loaded));
         } else if (loss != null && traffic.now().isBefore(loss.foundAt().plus(LOSS_STANDS_FOR))) {
@@ -148,8 +150,10 @@ final class HeldVolume implements LoadedVolume.Holder {
         recorded = stored.mark();
         recordedAt = began;
         volume.passTo(this);
-        volume.open(tenure.generation(), volumes.floorOf(stored));
-        volume.awaitOpen(isOpen -> {
+        volume.open(tenure.generation(), volumes.marks.floorOf(stored));
+        volume.awaitOpen(wasOpened -> {
+            watchMarks();
+            boolean isOpen = wasOpened && volume.isOpen();
             LoadedVolume.End end = volume.end();
             if (isOpen && recorded == 0) {
                 storeFirstMark(volume, reply);
@@ -168,6 +172,21 @@ final class HeldVolume implements LoadedVolume.Holder {
                 reply.accept(new Opening.Failed("its volume cannot be opened: " + end.reason()));
             }
         });
+    }
+
+    private void watchMarks() {
+        if (loaded != null && loaded.isOpen()) {
+            volumes.marks.opened(loaded.volume(), tenure.generation(), loaded.found(), markWatcher);
+        }
+    }
+
+    /** Only while the tenure is open, since a box that has lost the app may hear of its next owner's saves. */
+    private void compareMarks() {
+        LoadedVolume volume = loaded;
+        String why = volume == null ? null : volumes.marks.lossOf(volume.volume(), tenure.generation());
+        if (volume != null && why != null && tenure.isOpen() && !isRetired()) {
+            volume.endAsForked(why);
+        }
     }
 
     /** A volume whose mark is refused may lie in a bucket that the cluster is leaving, so the next try makes it afresh. */
@@ -284,6 +303,7 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** About once a second. */
     void tend(Definition version) {
+        watchMarks();
         if (isStuck() && tenure.hasEnded()) {
             close(); // Nobody could read its writes, and its deletion would wait for them.
         }
@@ -484,6 +504,7 @@ final class HeldVolume implements LoadedVolume.Holder {
             volumes.lost.note(tenure.app(), why);
             lostAtStop = isStopping ? why : null;
         }
+        volumes.marks.closed(loaded.volume(), markWatcher);
         loaded = null;
         volumes.restsNoMore(this);
         if (end.cause() == Keeper.Cause.STATE_LOST) {
@@ -551,9 +572,10 @@ final class HeldVolume implements LoadedVolume.Holder {
             return;
         }
         loaded = volumes.inherit(saved);
-        recordedAt = traffic.now();
+        recordedAt = LocalTick.LONG_AGO; // The last agent's next record may have been due.
         recorded = 1; // The record has at least the first mark, and a later one is never lowered.
         loaded.passTo(this);
+        watchMarks();
         rest();
     }
 }

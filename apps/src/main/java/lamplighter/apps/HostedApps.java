@@ -69,6 +69,7 @@ public final class HostedApps implements Apps {
     private volatile boolean halted;
     private volatile boolean unreachable;
     private volatile List<AppLoad> load = List.of();
+    private volatile List<AppLoad> saving = List.of();
     private volatile List<AwakeApp> awake = List.of();
     private volatile Usage usage = Usage.NONE;
     private volatile LocalTick surveyedAt = LocalTick.LONG_AGO;
@@ -241,6 +242,7 @@ public final class HostedApps implements Apps {
         all.addAll(asleep);
         surveyedAt = traffic.now();
         load = AppLoad.worthListing(all);
+        saving = all.stream().filter(app -> app.saved() != null).toList();
         darkOrphans.surveyed(appsBySlot.values().stream().anyMatch(SlotApps::hasDarkOrphan));
         if (host.preparer() != null) {
             awake = appsBySlot.values().stream()
@@ -360,7 +362,17 @@ public final class HostedApps implements Apps {
 
     @Override
     public void volumeWasSaved(VolumeMark mark) {
-        traffic.execute(() -> box.volumes.hear(mark));
+        traffic.execute(() -> box.volumes.marks.hear(mark));
+    }
+
+    @Override
+    public void anotherOwnerSaved(VolumeMark mark) {
+        traffic.execute(() -> box.volumes.marks.hearOfAnotherOwner(mark));
+    }
+
+    @Override
+    public List<AppLoad> savingApps() {
+        return saving;
     }
 
     @Override
@@ -583,6 +595,9 @@ public final class HostedApps implements Apps {
     public void killAll(Runnable done) {
         traffic.execute(() -> confirm(killEverything(), () -> {
             guard.leaseGivenUp();
+            // A recovery may follow, and the next incarnation must not state these marks under its floor.
+            load = List.of();
+            saving = List.of();
             // Nothing is left to thaw, and the next incarnation begins without a lapse.
             thaw();
             done.run();

@@ -26,6 +26,7 @@ import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.KeyId;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.EdgeDirectory;
@@ -118,7 +119,7 @@ public final class Box {
                 running, follower, warden.takeover(), this::awaited, this::askAnEdge, this::rosterRead);
         choices = new ChoicesKeeper(running.context(), follower);
         shortLease = new ShortLease();
-        this.memory = new MemoryKeeper(running.context(), follower, surroundings.memory());
+        this.memory = new MemoryKeeper(running.context(), follower, surroundings.memory(), this::holdings);
         edges = new EdgeDirectory(context, running.whileOpen(follower::heed));
         gate = new LeaseGate(context.scheduler(), () -> current);
     }
@@ -327,6 +328,10 @@ public final class Box {
         }
     }
 
+    private @Nullable Holdings holdings() {
+        return current == null ? null : current.holdings();
+    }
+
     private RosterPolling.Awaited awaited() {
         Incarnation incarnation = current;
         if (incarnation != null && incarnation.holdings() == null) {
@@ -510,6 +515,11 @@ public final class Box {
         @Override
         public Map<Integer, SeenBinding> seenBindings() {
             return memory.bindings();
+        }
+
+        @Override
+        public List<Saves> seenSaves() {
+            return memory.saves();
         }
 
         @Override

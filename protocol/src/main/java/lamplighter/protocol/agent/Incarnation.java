@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lamplighter.protocol.agent.lease.BeatWriter;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.lease.NameClaim;
@@ -26,6 +27,7 @@ import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.Scope;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.KnownFormats;
@@ -66,6 +68,9 @@ final class Incarnation {
 
         /** What the box has seen of each binding, in this life and earlier ones. */
         Map<Integer, SeenBinding> seenBindings();
+
+        /** The same for its volumes. */
+        List<Saves> seenSaves();
 
         /** The roster is about to change on this box's account, and no edge may be able to say so. */
         void expectNewHeirs();
@@ -224,7 +229,7 @@ final class Incarnation {
                 profile,
                 known.epoch(),
                 follower.revisionClock().save(),
-                new NameClaim.Vacancy(null, first.follows(), null, stated, first.since(), null, null, null),
+                new NameClaim.Vacancy(null, first.follows(), null, stated, first.since(), null, null, null, List.of()),
                 composer.born,
                 beatWriter.save(),
                 lease.save(),
@@ -346,6 +351,9 @@ final class Incarnation {
                 surroundings.mover(),
                 new ForHoldings());
         holdings = held;
+        held.saves()
+                .inherit(Stream.concat(agent.seenSaves().stream(), composer.vacancy.saves().stream())
+                        .toList());
         rest = new Rest(context, lease, beatWriter, vouching, held);
         return held;
     }
@@ -435,7 +443,9 @@ final class Incarnation {
                             edgeSessions.standing(),
                             holdings != null && holdings.isBehind(beatWriter.steadySince())),
                     strikes.stated(),
-                    holdings == null ? Beat.Load.NONE.with(composer.vacancy.sequences()) : holdings.load(),
+                    holdings == null
+                            ? Beat.Load.NONE.with(composer.vacancy.sequences(), composer.vacancy.saves())
+                            : holdings.load(),
                     vouching.beatSent(),
                     closingLead(),
                     new KnownFormats(apps.newestFormat(), edgeSessions.olderEdges()));
@@ -612,6 +622,11 @@ final class Incarnation {
                 case ToBox.Listed listed -> {
                     if (holdings != null) {
                         holdings.listed(listed.tags());
+                    }
+                }
+                case ToBox.Saved saved -> {
+                    if (holdings != null) {
+                        holdings.saves().hear(saved.saves());
                     }
                 }
                 case ToBox.Look look -> {

@@ -1,8 +1,12 @@
 package lamplighter.protocol.agent;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import lamplighter.protocol.agent.slots.SeenBinding;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.roster.DamageReport;
 import lamplighter.protocol.state.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +26,15 @@ public interface Memory {
         public void keep(Seen seen) {}
     };
 
-    /** @param bindings by slot, as seen since the roster's floor was last raised */
-    record Seen(RosterHead.Position roster, @Nullable DamageReport damage, Map<Integer, SeenBinding> bindings) {
+    /**
+     * @param bindings by slot, as seen since the roster's floor was last raised
+     * @param saves of the volumes that it had open
+     */
+    record Seen(
+            RosterHead.Position roster,
+            @Nullable DamageReport damage,
+            Map<Integer, SeenBinding> bindings,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Saves> saves) {
         public Seen {
             bindings = Map.copyOf(bindings);
         }

@@ -2,9 +2,13 @@ package lamplighter.protocol.agent;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import lamplighter.protocol.agent.slots.Holdings;
 import lamplighter.protocol.agent.slots.SeenBinding;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +21,21 @@ final class MemoryKeeper {
     private final Context context;
     private final RosterFollower follower;
     private final Memory memory;
+    private final Supplier<@Nullable Holdings> holdings;
     private final Map<Integer, SeenBinding> bindings = new HashMap<>();
     private RosterHead.@Nullable Position position;
+    private List<Saves> saves = List.of();
     private Memory.@Nullable Seen kept;
 
-    MemoryKeeper(Context context, RosterFollower follower, Memory memory) {
+    MemoryKeeper(Context context, RosterFollower follower, Memory memory, Supplier<@Nullable Holdings> holdings) {
         this.context = context;
         this.follower = follower;
         this.memory = memory;
+        this.holdings = holdings;
         memory.recall().ifPresent(seen -> {
             position = seen.roster();
             bindings.putAll(seen.bindings());
+            saves = seen.saves();
             follower.remember(seen.roster(), seen.damage());
         });
         memory.recallElsewhere().ifPresent(seen -> follower.rememberElsewhere(seen.roster()));
@@ -35,6 +43,10 @@ final class MemoryKeeper {
 
     Map<Integer, SeenBinding> bindings() {
         return bindings;
+    }
+
+    List<Saves> saves() {
+        return saves;
     }
 
     void start() {
@@ -62,8 +74,12 @@ final class MemoryKeeper {
 
     void keep() {
         rosterRead();
+        Holdings held = holdings.get();
+        if (held != null) {
+            saves = held.saves().all();
+        }
         if (position != null && follower.head() != null) {
-            var seen = new Memory.Seen(position, follower.report(), bindings);
+            var seen = new Memory.Seen(position, follower.report(), bindings, saves);
             if (!seen.equals(kept)) {
                 kept = seen;
                 memory.keep(seen);

@@ -1,8 +1,10 @@
 package lamplighter.protocol.routing;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.CatalogFollower;
 import lamplighter.protocol.state.link.BindingVersion;
@@ -17,8 +19,16 @@ public interface EdgeDisk extends WitnessDisk {
     /** @param recoveredUpTo as {@link CatalogFollower#recoveredUpTo} said of that catalog */
     record Kept(RosterHead head, Roster roster, Catalog catalog, long recoveredUpTo) {}
 
-    /** The {@link SeenVersions} of that cluster, under that floor of its roster. */
-    record Replies(String cluster, long floor, SortedMap<Integer, BindingVersion> versions) {}
+    /**
+     * The {@link SeenVersions} of that cluster, under that floor of its roster.
+     *
+     * @param saves null from 0.7.0
+     */
+    record Replies(
+            String cluster,
+            long floor,
+            SortedMap<Integer, BindingVersion> versions,
+            @Nullable List<Saves> saves) {}
 
     /** It must not block, and may be late. */
     void keepReplies(Replies replies);

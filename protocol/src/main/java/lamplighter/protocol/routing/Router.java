@@ -227,7 +227,7 @@ public final class Router implements Routing {
     @Override
     public void answered(Decision.Forward route, @Nullable BindingVersion version, LocalTick sent, LocalTick now) {
         if (version != null) {
-            seen.note(route.slot(), version);
+            seen.noteReply(route.slot(), route.owner().incarnation(), version);
         }
         BoxSession session = sessions.of(route.owner());
         if (session != null) {

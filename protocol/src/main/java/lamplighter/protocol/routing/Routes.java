@@ -1,6 +1,7 @@
 package lamplighter.protocol.routing;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -9,7 +10,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.link.ToBox;
 import lamplighter.protocol.state.link.ToEdge;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,12 @@ final class Routes {
     void learn(BoxSession session, ToEdge.Word word, boolean complete, LocalTick now) {
         Set<Integer> slots = slotsOf.computeIfAbsent(session, _ -> new TreeSet<>());
         var dropped = new TreeSet<>(complete ? slots : word.dropped());
+        List<Saves> saves = seen.savesBefore(
+                session.member.incarnation(),
+                word.held().stream().map(ToEdge.Held::slot).toList());
+        if (!saves.isEmpty()) {
+            session.send(new ToBox.Saved(saves));
+        }
         for (ToEdge.Held held : word.held()) {
             dropped.remove(held.slot());
             String refutation = seen.refute(held);

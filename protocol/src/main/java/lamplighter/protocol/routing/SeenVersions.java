@@ -1,5 +1,7 @@
 package lamplighter.protocol.routing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.link.BindingVersion;
@@ -21,29 +24,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A box can confirm a commit and die before any beat tells of it. If the store then forgets that write, the bucket looks as if it
  * had never been made, and only the edge that carried the reply knows better. It tells the heir before the claim, and checks each
- * claim before it sends a request there. It tells the heir of the last saves of volumes too, which the heir checks as it opens them.
+ * claim before it sends a request there. It tells the heir of the {@link SeenSaves} too, at the seal and again at the claim.
  */
 final class SeenVersions {
     /** Beats tell of all but the last second or two. The disk is for a store that has lost those as well. */
     private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
 
-    /** At least, and at most twice as long. By then a beat has told of a save, or its box has been sealed. */
-    private static final Duration SAVES_KEPT_FOR = Duration.ofMinutes(1);
-
     /** About 25 KB of one notice. The beat alone tells of any others. */
     private static final int MOST_MARKS_TOLD = 1024;
 
-    private record Save(long generation, VolumeMark mark) {}
+    /** About 400 KB on the disk. */
+    private static final int MOST_MARKS_KEPT = 16_384;
 
     private final Context context;
     private final RosterFollower follower;
     private final EdgeDisk disk;
     private final Map<Integer, BindingVersion> bySlot = new ConcurrentHashMap<>();
 
-    /** By slot, and then by volume. */
-    private volatile Map<Integer, Map<String, Save>> saves = new ConcurrentHashMap<>();
-
-    private Map<Integer, Map<String, Save>> olderSaves = Map.of();
+    private final SeenSaves saves = new SeenSaves();
     private volatile boolean isSaved = true;
     private boolean hasRecalled;
 
@@ -53,49 +51,39 @@ final class SeenVersions {
         this.disk = disk;
     }
 
-    /** Any thread may call, before the reply goes on to its visitor. */
-    void note(int slot, BindingVersion version) {
+    /** Any thread may call, before the reply of that incarnation goes on to its visitor. */
+    void noteReply(int slot, String incarnation, BindingVersion version) {
+        note(slot, version);
+        VolumeMark mark = version.saved();
+        if (mark != null && saves.note(slot, incarnation, version.generation(), mark)) {
+            isSaved = false;
+        }
+    }
+
+    private void note(int slot, BindingVersion version) {
         BindingVersion known = bySlot.get(slot);
         if (known == null || version.isAfter(known)) {
             bySlot.merge(slot, version.with(null), (was, next) -> next.isAfter(was) ? next : was);
             isSaved = false;
         }
-        VolumeMark mark = version.saved();
-        if (mark != null) {
-            saves.computeIfAbsent(slot, _ -> new ConcurrentHashMap<>())
-                    .merge(mark.volume(), new Save(version.generation(), mark), SeenVersions::later);
-        }
     }
 
-    private static Save later(Save one, Save other) {
-        boolean isLater = other.generation() == one.generation()
-                ? other.mark().mark() > one.mark().mark()
-                : other.generation() > one.generation();
-        return isLater ? other : one;
+    private void ageSaves() {
+        saves.age();
+        context.after(SeenSaves.TICK, this::ageSaves);
     }
 
-    private void forgetOldSaves() {
-        olderSaves = saves;
-        saves = new ConcurrentHashMap<>();
-        context.after(SAVES_KEPT_FOR, this::forgetOldSaves);
-    }
-
-    /** For the heir of these slots. Null if there is nothing to tell. */
+    /** For the heir of these slots, before it opens their volumes. Null if there is nothing to tell. */
     @Nullable
     List<VolumeMark> volumesOf(Collection<Integer> slots) {
-        var latest = new TreeMap<String, Save>();
-        for (int slot : slots) {
-            for (var kept : List.of(olderSaves, saves)) {
-                kept.getOrDefault(slot, Map.of())
-                        .forEach((volume, save) -> latest.merge(volume, save, SeenVersions::later));
-            }
-        }
-        List<VolumeMark> marks = latest.values().stream()
-                .filter(save -> save.generation() > follower.roster().floor())
-                .limit(MOST_MARKS_TOLD)
-                .map(Save::mark)
-                .toList();
+        List<VolumeMark> marks =
+                savesBefore("", slots).stream().flatMap(Saves::marks).toList();
         return marks.isEmpty() ? null : marks;
+    }
+
+    /** For an incarnation that holds these slots, and may have opened their volumes. */
+    List<Saves> savesBefore(String holder, Collection<Integer> slots) {
+        return saves.latest(slots, holder, MOST_MARKS_TOLD, follower.roster().floor());
     }
 
     /** A first heir may serve, and die, before any beat tells of its claim. */
@@ -112,8 +100,11 @@ final class SeenVersions {
             hasRecalled = true;
             disk.replies()
                     .filter(saved -> saved.cluster().equals(head.cluster()) && saved.floor() == head.floor())
-                    .ifPresent(saved -> saved.versions().forEach(this::note));
-            context.after(SAVES_KEPT_FOR, this::forgetOldSaves);
+                    .ifPresent(saved -> {
+                        saved.versions().forEach(this::note);
+                        requireNonNullElse(saved.saves(), List.<Saves>of()).forEach(saves::recall);
+                    });
+            context.after(SeenSaves.TICK, this::ageSaves);
             context.after(SAVE_EVERY, this::save);
         }
     }
@@ -152,7 +143,8 @@ final class SeenVersions {
         RosterHead head = follower.head();
         if (!isSaved && head != null) {
             isSaved = true;
-            disk.keepReplies(new EdgeDisk.Replies(head.cluster(), head.floor(), new TreeMap<>(bySlot)));
+            disk.keepReplies(new EdgeDisk.Replies(
+                    head.cluster(), head.floor(), new TreeMap<>(bySlot), saves.latest(MOST_MARKS_KEPT, head.floor())));
         }
         context.after(SAVE_EVERY, this::save);
     }

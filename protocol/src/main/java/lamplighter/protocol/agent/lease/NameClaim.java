@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.lease;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +12,7 @@ import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Timings;
@@ -30,6 +33,7 @@ public final class NameClaim {
      *
      * @param since the epoch that admitted the last incarnation, or today's if none did
      * @param sequences those of the last incarnation, whose beat no warden may have read
+     * @param saves what that beat told of volumes, which no heir may have read
      */
     public record Vacancy(
             @Nullable ETag tag,
@@ -39,7 +43,8 @@ public final class NameClaim {
             long since,
             @Nullable Sequences sequences,
             @Nullable String cutOff,
-            Beat.@Nullable Replaced replaced) {}
+            Beat.@Nullable Replaced replaced,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Saves> saves) {}
 
     private static final int FOLLOWS_KEPT = 32;
 
@@ -89,7 +94,7 @@ public final class NameClaim {
         Beat beat = found == null ? null : Beat.decode(box, found.body()).orElse(null);
         if (found == null || beat == null) {
             // If that was a member's beat, the roster keeps the member until its longest lease is over.
-            vacate(found == null ? null : found.tag(), List.of(), null, 0, 0, null, null);
+            vacate(found == null ? null : found.tag(), List.of(), null, 0, 0, null, null, List.of());
         } else {
             judge(beat, found);
         }
@@ -114,7 +119,8 @@ public final class NameClaim {
                     strikesAfter(beat),
                     beat.admitted(),
                     beat.sequences(),
-                    beat.asReplaced());
+                    beat.asReplaced(),
+                    beat.saves());
         } else if (!beat.isSealed() && ownPast.contains(beat.incarnation())) {
             OwnSeal.seal(
                     context, box, beat.incarnation(), "it had stopped, and its agent started anew", false, this::look);
@@ -155,7 +161,8 @@ public final class NameClaim {
             int strikes,
             long admitted,
             @Nullable Sequences sequences,
-            Beat.@Nullable Replaced replaced) {
+            Beat.@Nullable Replaced replaced,
+            List<Saves> saves) {
         vacant.accept(new Vacancy(
                 tag,
                 Stream.of(
@@ -170,6 +177,7 @@ public final class NameClaim {
                 admitted == 0 ? follower.roster().epoch() : admitted,
                 sequences,
                 cutOff,
-                replaced));
+                replaced,
+                saves));
     }
 }

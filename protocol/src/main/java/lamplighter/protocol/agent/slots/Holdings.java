@@ -121,6 +121,7 @@ public final class Holdings {
     private final DisownedSlots disowned;
     private final UntoldClaims untold;
     private final FormerSlots former;
+    private final SaveEvidence saves;
     private final OwnershipContext ownership = new Shared();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     private final NavigableMap<Integer, Holding> held = new ConcurrentSkipListMap<>();
@@ -169,7 +170,7 @@ public final class Holdings {
         pageUpkeep = new PageUpkeep(ownership, this::isSettled, held::containsKey);
         pageChecks = new PageChecks(ownership);
         startReport = new StartReport(context, host);
-        preparation = new Preparation(ownership);
+        preparation = new Preparation(ownership, told -> saves().hear(told));
         standingHeirs = new StandingHeirs(ownership, held, host::sendToMember);
         copies = new BindingCopies(ownership);
         keptImages = new KeptImages(ownership, copies, host::sendToMember);
@@ -182,6 +183,7 @@ public final class Holdings {
         ablePeers = new AblePeers(ownership);
         disowned = new DisownedSlots(ownership, host::beatSoon);
         untold = new UntoldClaims(ownership);
+        saves = new SaveEvidence(ownership, host::sendToMember);
         former = new FormerSlots(budget.as(Priority.COMMIT), reads);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
         checks = new BindingChecks(ownership, held);
@@ -275,6 +277,8 @@ public final class Holdings {
                 .filter(Holding::awaitsNoRider)
                 .mapToLong(holding -> Beat.Load.digestOf(holding.slot()))
                 .sum();
+        List<AppLoad> listed = AppLoad.withOthers(
+                listedApps(), takerWaits().flatMap(wait -> wait.apps().stream()).map(AwakeApp::load));
         return new Beat.Load(
                 held.size(),
                 digest,
@@ -283,9 +287,7 @@ public final class Holdings {
                                 .flatMap(Holding::fullVolumes)
                                 .map(AppRef::name)
                                 .toList()),
-                AppLoad.withOthers(
-                        listedApps(),
-                        takerWaits().flatMap(wait -> wait.apps().stream()).map(AwakeApp::load)),
+                listed,
                 startReport.of(held.values()),
                 held.values().stream()
                         .flatMap(holding -> holding.handover().kept().stream())
@@ -300,7 +302,8 @@ public final class Holdings {
                 sequences(),
                 preparation.hasOrphansToWake() || apps.hasOrphansToStart(),
                 readiness(),
-                standingHeirs.keepersOfCopies());
+                standingHeirs.keepersOfCopies(),
+                saves.besides(listed));
     }
 
     private @Nullable Readiness readiness() {
@@ -322,7 +325,12 @@ public final class Holdings {
         switch (note) {
             case HeirNote.Keep keep -> keptImages.heard(member, keep);
             case HeirNote.Keeping keeping -> standingHeirs.heard(member, keeping);
+            case HeirNote.Saved saved -> saves.hear(saved.saves());
         }
+    }
+
+    public SaveEvidence saves() {
+        return saves;
     }
 
     /** The agent is shutting down, so its slots wait for their takers only for so long from now. */

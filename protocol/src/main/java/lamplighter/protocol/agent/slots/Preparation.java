@@ -22,6 +22,7 @@ import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.Readiness;
@@ -145,6 +146,7 @@ final class Preparation {
 
     private final OwnershipContext ownership;
     private final Context context;
+    private final Consumer<List<Saves>> saved;
     private final Map<Integer, Inheritance> bySlot = new TreeMap<>();
 
     /** By incarnation. */
@@ -155,7 +157,9 @@ final class Preparation {
     private int fetching;
     private LocalTick crowdedAt = LocalTick.LONG_AGO;
 
-    Preparation(OwnershipContext ownership) {
+    /** @param saved is given what owners' beats tell of the volumes that this box expects */
+    Preparation(OwnershipContext ownership, Consumer<List<Saves>> saved) {
+        this.saved = saved;
         this.ownership = ownership;
         this.context = ownership.context();
     }
@@ -194,7 +198,10 @@ final class Preparation {
                     .flatMap(beat -> beat.load().apps().stream())
                     .filter(app -> app.slot() == inheritance.slot)
                     .toList();
-            awake.stream().flatMap(app -> Stream.ofNullable(app.saved())).forEach(ownership.apps()::volumeWasSaved);
+            saved.accept(found.stream()
+                    .flatMap(beat -> beat.saves().stream())
+                    .flatMap(saves -> saves.in(slot -> slot == inheritance.slot))
+                    .toList());
             // An owner that has stopped the apps for the handover lists none.
             if (inheritance.awake == null || !awake.isEmpty()) {
                 inheritance.awake = awake;

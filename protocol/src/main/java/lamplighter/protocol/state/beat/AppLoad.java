@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,12 +17,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Resources;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.app.VolumeMark;
 import org.jspecify.annotations.Nullable;
 
@@ -181,6 +184,17 @@ public record AppLoad(
                 trouble,
                 troubleMillis,
                 null);
+    }
+
+    /** The marks of these apps of that incarnation. Empty if they have none. */
+    public static Stream<Saves> savesOf(List<AppLoad> apps, long floor, String incarnation) {
+        var bySlot = new TreeMap<Integer, List<VolumeMark>>();
+        for (AppLoad app : apps) {
+            if (app.saved != null) {
+                bySlot.computeIfAbsent(app.slot, _ -> new ArrayList<>()).add(app.saved);
+            }
+        }
+        return bySlot.isEmpty() ? Stream.empty() : Stream.of(new Saves(floor, incarnation, bySlot));
     }
 
     public Cost cost() {

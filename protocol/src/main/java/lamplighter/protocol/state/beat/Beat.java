@@ -12,12 +12,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.ETag;
 import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.cluster.Hashes;
@@ -87,6 +89,7 @@ public record Beat(
      * @param sequences of the slots that it holds or has lately left. While it joins, those of its predecessor.
      * @param readiness null from a box that prepares nothing, and from 0.6.1
      * @param copies for each slot with no images to keep, the number of the standing heir that keeps a copy of its binding
+     * @param saves of its apps that are not listed, and of its predecessors'
      * @param recovering whether it has orphans to wake or to start. Its usage may not show them yet.
      */
     public record Load(
@@ -120,7 +123,10 @@ public record Beat(
             @Nullable Readiness readiness,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            SortedMap<Integer, Integer> copies) {
+            SortedMap<Integer, Integer> copies,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<Saves> saves) {
         public static final Load NONE = new Load(0, 0, Usage.NONE, List.of());
 
         public Load(int slots, long digest, Usage usage, List<AppLoad> apps) {
@@ -139,7 +145,8 @@ public record Beat(
                     null,
                     false,
                     null,
-                    new TreeMap<>());
+                    new TreeMap<>(),
+                    List.of());
         }
 
         /** As the roster is to have it. */
@@ -182,10 +189,11 @@ public record Beat(
                     sequences,
                     recovering,
                     readiness,
-                    copies);
+                    copies,
+                    saves);
         }
 
-        public Load with(@Nullable Sequences stated) {
+        public Load with(@Nullable Sequences stated, List<Saves> inherited) {
             return new Load(
                     slots,
                     digest,
@@ -201,7 +209,8 @@ public record Beat(
                     stated,
                     recovering,
                     readiness,
-                    copies);
+                    copies,
+                    inherited);
         }
 
         /** What the box's next beat says, if its size shows that it is idle. */
@@ -222,7 +231,8 @@ public record Beat(
                     null,
                     false,
                     null,
-                    copies);
+                    copies,
+                    List.of());
         }
 
         public static long digestOf(int slot) {
@@ -325,6 +335,15 @@ public record Beat(
 
     public @Nullable Sequences sequences() {
         return load.sequences();
+    }
+
+    /** All that it tells of volumes, its own first. */
+    public List<Saves> saves() {
+        Sequences held = load.sequences();
+        return Stream.concat(
+                        held == null ? Stream.empty() : AppLoad.savesOf(load.apps(), held.floor(), incarnation),
+                        load.saves().stream())
+                .toList();
     }
 
     /** What the beat that takes this one's place is to say of it. */

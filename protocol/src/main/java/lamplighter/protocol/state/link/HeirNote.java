@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.Stream;
 import lamplighter.protocol.state.app.AppImage;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.Cost;
 
 /**
@@ -13,7 +14,11 @@ import lamplighter.protocol.state.beat.Cost;
  * if it is lost or wrong, an image is fetched late or in vain.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
-@JsonSubTypes({@JsonSubTypes.Type(HeirNote.Keep.class), @JsonSubTypes.Type(HeirNote.Keeping.class)})
+@JsonSubTypes({
+    @JsonSubTypes.Type(HeirNote.Keep.class),
+    @JsonSubTypes.Type(HeirNote.Keeping.class),
+    @JsonSubTypes.Type(HeirNote.Saved.class)
+})
 public sealed interface HeirNote {
     /** From an owner: all that this heir is to keep for it. */
     record Keep(List<Slot> slots) implements HeirNote {}
@@ -28,6 +33,9 @@ public sealed interface HeirNote {
             return Stream.concat(images.stream(), nextImages.stream());
         }
     }
+
+    /** From a box that has come back, to the heir of slots that it held. This one is evidence, and is repeated in case it is lost. */
+    record Saved(List<Saves> saves) implements HeirNote {}
 
     /**
      * From an heir.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.cluster.Lineup;
 import lamplighter.protocol.state.roster.RosterUpdate;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(ToBox.Listed.class),
     @JsonSubTypes.Type(ToBox.RosterAnswer.class),
     @JsonSubTypes.Type(ToBox.Sealed.class),
+    @JsonSubTypes.Type(ToBox.Saved.class),
     @JsonSubTypes.Type(ToBox.Dropped.class)
 })
 public sealed interface ToBox {
@@ -114,6 +116,9 @@ public sealed interface ToBox {
             this(receipt, null, null, null);
         }
     }
+
+    /** To a box that has said that it holds these slots: what the edge's visitors have seen of their volumes under earlier owners. */
+    record Saved(List<Saves> saves) implements ToBox {}
 
     /**
      * The last message on a link: the edge has read a roster that the box has left.

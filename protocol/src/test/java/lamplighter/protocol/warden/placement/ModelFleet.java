@@ -203,7 +203,8 @@ final class ModelFleet {
                             Sequences.of(roster.floor(), held),
                             false,
                             new Readiness(standingHeirs, List.of(), List.of()),
-                            new TreeMap<>()));
+                            new TreeMap<>(),
+                            List.of()));
         }
     }
 
