@@ -21,6 +21,9 @@ Only two facts end it sooner. One is an event stream in answer to a small body, 
 | No exception for event streams | A model's answer would be computed to its end for every visitor who left. |
 | No bound on bytes | An endless download would burn a core for an hour, on any visitor's say. |
 
+An independent test of this fix then found what it cost a server with few workers (`left-streams-take-all-workers`). Four visitors left four endless streams, and the app was dark until it was killed as hung.
+So a third fact brings the old limits back: the app writes on while it has answered nobody else for 2 s. `DeliveryTest.soDoesAnyStreamWhileItsAppAnswersNobodyElse` shows it.
+
 **Cost.** A slow stream that answers a POST with another type, such as `application/x-ndjson`, now learns that its visitor has gone after 1 MiB or an hour, and not at once. Its app stays awake meanwhile, and a drain waits its timeout for it.
 
 Two tests stated the old guess, and were changed with it. `UploadTest`'s stream now says that it is an event stream, and `DeliveryTest`'s reader ends its reply.

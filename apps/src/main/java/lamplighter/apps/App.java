@@ -178,9 +178,6 @@ final class App {
         if (versions.settled().schedule().isEmpty()) {
             job.callOff();
             wants.remove(Want.SCHEDULE);
-        } else if (phase instanceof Phase.Serving(WatchedRun run)
-                && versions.settled().startsAs(run.definition())) {
-            job.listensAs(versions.settled());
         }
         boolean allowed = box.objectionTo(versions.settled()) == null;
         if (allowed) {
@@ -212,6 +209,9 @@ final class App {
         } else if (phase instanceof Phase.Working(WatchedRun run)) {
             run.measure();
         } else if (phase instanceof Phase.Serving(WatchedRun run) && run.isReady()) {
+            if (versions.settled().startsAs(run.definition())) {
+                job.listensAs(versions.settled()); // It may have got its schedule as it served.
+            }
             if (!hasRequests
                     && !mustStayAwake()
                     && !nextImage.isOnItsWay()

@@ -25,6 +25,7 @@ public abstract class AppRequest {
     private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(300);
 
     private static final int MOST_DIALS = 3;
+    private static final Duration LONG_WAIT = Duration.ofSeconds(2);
 
     /** Requests to one endpoint are taken to last about as long as each other. */
     record Endpoint(AppTenure app, String kind) {}
@@ -140,6 +141,12 @@ public abstract class AppRequest {
     /** Whether the app may see it, or its reply may leave, at this instant. */
     public final boolean isAllowed() {
         return gate.mayReply(tenure.tenure());
+    }
+
+    /** Whether its app has had a visitor, and has since answered nobody for a while. */
+    public boolean keepsVisitorsWaiting() {
+        Duration unanswered = recipient == null ? null : recipient.visitors.unansweredFor();
+        return unanswered != null && unanswered.compareTo(LONG_WAIT) >= 0;
     }
 
     /** To be called once each piece of the reply is in hand. */

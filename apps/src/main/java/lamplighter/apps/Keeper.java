@@ -10,7 +10,7 @@ public interface Keeper {
     Volume load(AppVolume stored, Listener listener);
 
     /** One that an earlier agent loaded. */
-    Volume inherit(int handle, Listener listener);
+    Volume inherit(int handle, boolean isMounted, Listener listener);
 
     /** A volume will probably be loaded soon. */
     default void expect() {}

@@ -169,7 +169,8 @@ public final class LoadedVolume {
     }
 
     static LoadedVolume inherit(Keeper keeper, Saved saved, Scheduler traffic) {
-        var loaded = new LoadedVolume(traffic, saved.volume(), news -> keeper.inherit(saved.handle(), news));
+        var loaded = new LoadedVolume(
+                traffic, saved.volume(), news -> keeper.inherit(saved.handle(), saved.isMounted(), news));
         loaded.state = State.OPEN;
         loaded.isMounted = saved.isMounted();
         loaded.lastChanges = saved.lastChanges();

@@ -47,7 +47,7 @@ final class TestKeeper implements Keeper {
     }
 
     @Override
-    public Volume inherit(int handle, Listener listener) {
+    public Volume inherit(int handle, boolean isMounted, Listener listener) {
         loaded.get(handle).listener = listener;
         return loaded.get(handle);
     }

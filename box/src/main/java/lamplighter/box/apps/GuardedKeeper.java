@@ -20,11 +20,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
     }
 
     @Override
-    public Volume inherit(int handle, Listener listener) {
+    public Volume inherit(int handle, boolean isMounted, Listener listener) {
         var volume = new Linked(link, listener);
         volume.handle = handle;
         volume.counters = link.counters(handle);
-        link.listen(handle, volume);
+        link.listen(handle, isMounted, volume);
         return volume;
     }
 

@@ -137,6 +137,20 @@ class DeliveryTest {
     }
 
     @Test
+    void soDoesAnyStreamWhileItsAppAnswersNobodyElse() throws Exception {
+        readAllAndBeLeft(100, "application/x-ndjson");
+
+        var _ = fixture.get("shop");
+
+        try (var _ = acceptRequest()) {
+            for (int round = 1; !isHungUpOnWhileItReportsProgress(); round++) {
+                assertThat(round).as("rounds of three seconds").isLessThan(20);
+            }
+        }
+        assertThat(fixture.tenure.symptoms).contains(Symptoms.Kind.CUT_UPLOAD);
+    }
+
+    @Test
     void aWithheldAnswerOfAnAppThatDiesDuringTheUploadIsNoSuccess() throws Exception {
         fixture.listensAtOnce = false;
         sender = fixture.open().sendOnSocket("shop", "/", "Content-Length: " + 2 * BODY + "\r\n");

@@ -60,7 +60,7 @@ final class UnsavingKeeper implements Keeper {
     }
 
     @Override
-    public Volume inherit(int handle, Listener listener) {
+    public Volume inherit(int handle, boolean isMounted, Listener listener) {
         throw new UnsupportedOperationException();
     }
 }

@@ -536,7 +536,7 @@ public final class GuardLink implements AppGuard {
         if (!isInherited
                 || !runs.isEmpty()
                 || !senders.all().isEmpty()
-                || volumes.isSaving()
+                || !volumes.isIdle()
                 || successor != null
                 || lost.isDone()
                 || !leaseRuns()) {
@@ -546,7 +546,6 @@ public final class GuardLink implements AppGuard {
         if (replaceGuard()) {
             GuardProcess next = guard();
             last.send(new ToGuard.Dismiss());
-            volumes.guardEnds(true, "its guard gave way to one of a new release");
             // They share the folder of images, so the next is set up only when the last is gone.
             var gone = new CompletableFuture<Void>();
             var _ = (runner == null ? ready : gone).thenRun(() -> watch(next));
@@ -554,6 +553,7 @@ public final class GuardLink implements AppGuard {
                     .copy()
                     .completeOnTimeout(null, TO_EXIT.toMillis(), MILLISECONDS)
                     .thenRunAsync(() -> last.kill(List.of(), () -> gone.complete(null)), scheduler);
+            volumes.guardGivesWay();
         }
     }
 

@@ -8,8 +8,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -59,6 +61,11 @@ public final class KeeperLink {
         Consumer<FromKeeper> listener;
 
         boolean isMade;
+        boolean isMounted;
+
+        boolean isOpening;
+        boolean isClosing;
+        final Set<String> snapshotsOwed = new HashSet<>();
         long unmountedAt = -1;
         long awaited = -1;
         long mark;
@@ -138,9 +145,15 @@ public final class KeeperLink {
 
     /** Any order but those about the lease and about mounts, which are the guard's. */
     public void send(ToKeeper order) {
-        if (order instanceof ToKeeper.Save(int handle, long changes) && entries.containsKey(handle)) {
-            Entry entry = entries.get(handle);
-            entry.awaited = Math.max(entry.awaited, changes);
+        Entry entry = order instanceof ToKeeper.ForVolume forVolume ? entries.get(forVolume.handle()) : null;
+        if (entry != null) {
+            switch (order) {
+                case ToKeeper.Save save -> entry.awaited = Math.max(entry.awaited, save.changes());
+                case ToKeeper.Edit edit -> entry.snapshotsOwed.add(edit.edit().snapshot());
+                case ToKeeper.Open _ -> entry.isOpening = true;
+                case ToKeeper.Close _ -> entry.isClosing = true;
+                default -> {}
+            }
         }
         if (successor != null) {
             successor.accept(order);
@@ -168,8 +181,16 @@ public final class KeeperLink {
             entry.map();
         }
         switch (news) {
-            case FromKeeper.Opened opened -> entry.mark = opened.mark();
-            case FromKeeper.Unmounted unmounted -> entry.unmountedAt = unmounted.changes();
+            case FromKeeper.Opened opened -> {
+                entry.mark = opened.mark();
+                entry.isOpening = false;
+            }
+            case FromKeeper.Mounted _ -> entry.isMounted = true;
+            case FromKeeper.Unmounted unmounted -> {
+                entry.isMounted = false;
+                entry.unmountedAt = unmounted.changes();
+            }
+            case FromKeeper.Edited edited -> entry.snapshotsOwed.remove(edited.snapshot());
             case FromKeeper.Saved saved -> {
                 entry.mark = saved.mark();
                 entry.unmountedAt = saved.changes() >= entry.unmountedAt ? -1 : entry.unmountedAt;
@@ -188,9 +209,27 @@ public final class KeeperLink {
         }
     }
 
-    /** Whether a volume still has something of a run that has ended to save. */
-    public boolean isSaving() {
-        return entries.values().stream().anyMatch(entry -> entry.unmountedAt >= 0);
+    /**
+     * Whether the keeper's end would lose no write, and fail no order. A volume counts from its mount to its last save, since the guard
+     * may tell of a run's end before the keeper tells of the unmounting.
+     */
+    public boolean isIdle() {
+        return entries.values().stream()
+                .noneMatch(entry -> entry.isMounted
+                        || entry.unmountedAt >= 0
+                        || entry.isOpening
+                        || entry.isClosing
+                        || !entry.snapshotsOwed.isEmpty());
+    }
+
+    /** Another guard has taken the place of one whose keeper {@link #isIdle}. Its volumes end at once, before any order can be given for them. */
+    public void guardGivesWay() {
+        if (isExpected) {
+            startKeeper.run();
+        }
+        for (int handle : List.copyOf(entries.keySet())) {
+            end(handle, FromKeeper.Cause.CLOSED, "its guard gave way to one of a new release");
+        }
     }
 
     /**
@@ -208,9 +247,13 @@ public final class KeeperLink {
     }
 
     private void fail(int handle, String why) {
+        end(handle, FromKeeper.Cause.FAILED, why);
+    }
+
+    private void end(int handle, FromKeeper.Cause cause, String why) {
         Entry entry = entries.get(handle);
         if (entry != null) {
-            received(new FromKeeper.Ended(handle, FromKeeper.Cause.FAILED, why, entry.mark));
+            received(new FromKeeper.Ended(handle, cause, why, entry.mark));
         }
     }
 
@@ -241,8 +284,10 @@ public final class KeeperLink {
     }
 
     /** For a handle that was {@linkplain #restore restored}. */
-    public void listen(int handle, Consumer<FromKeeper> listener) {
-        requireNonNull(entries.get(handle)).listener = listener;
+    public void listen(int handle, boolean isMounted, Consumer<FromKeeper> listener) {
+        Entry entry = requireNonNull(entries.get(handle));
+        entry.isMounted = isMounted;
+        entry.listener = listener;
     }
 
     /**

@@ -484,12 +484,7 @@ final class Attempt {
         }
         boolean keeps = mayKeep && connection.isClean();
         if (!keeps && acceptsUpload && upload.hasEnded() && !(replied && upload.isSmall())) {
-            deliver(
-                    connection,
-                    upload.isSmall() && (upstream.isBox() || isEventStream)
-                            ? Delivery.Kind.STREAM
-                            : Delivery.Kind.UPLOAD,
-                    replied || was == State.DELIVERING);
+            deliver(connection, kindOfUpload(), replied || was == State.DELIVERING);
             return;
         }
         if (was == State.TUNNEL && !exchange.observer().keepsUnreadMessages()) {
@@ -517,6 +512,13 @@ final class Attempt {
         } else {
             connection.retire();
         }
+    }
+
+    private Delivery.Kind kindOfUpload() {
+        if (!upload.isSmall()) {
+            return Delivery.Kind.UPLOAD;
+        }
+        return upstream.isBox() || isEventStream ? Delivery.Kind.STREAM : Delivery.Kind.SMALL_UPLOAD;
     }
 
     private boolean mayHaveUnreadMessages(Outbound connection) {

@@ -12,12 +12,15 @@ import lamplighter.protocol.kernel.time.Spans;
  *
  * <p>No kernel shows an app's own buffers, and a wrong guess loses data. So one that has emptied its socket keeps the connection until it
  * ends its reply, for as long as a client that had stayed would wait. Only a reply that shows itself to be a stream is cut sooner: it
- * answers a small body with an event stream, or is far longer than any report on what an app can buffer.
+ * answers a small body with an event stream, is far longer than any report on what an app can buffer, or goes on while its app answers
+ * nobody else, as when such replies have taken all its workers.
  */
 final class Delivery {
     enum Kind {
         /** The upload fits in one read, and a box or an event stream answers it. */
         STREAM,
+        /** It fits in one read. */
+        SMALL_UPLOAD,
         UPLOAD,
         MESSAGES
     }
@@ -117,10 +120,10 @@ final class Delivery {
             boolean streams = connection.peerWrote() && !connection.upstream().isBox();
             return kind == Kind.MESSAGES || streams ? patience() : quiet;
         }
-        if (connection.peerWrote() && kind == Kind.STREAM) {
-            return Duration.ZERO;
-        } else if (mayBeStoring()) {
+        if (mayBeStoring()) {
             return quiet;
+        } else if (connection.peerWrote() && (kind == Kind.STREAM || kind == Kind.SMALL_UPLOAD)) {
+            return Duration.ZERO;
         }
         return connection.peerWrote() || connection.hasEndedOutput() ? observer.grace() : patience();
     }
@@ -129,8 +132,10 @@ final class Delivery {
     private boolean mayBeStoring() {
         boolean mayHaveMore = kind == Kind.MESSAGES
                 ? !connection.upstream().isBox()
-                : kind == Kind.UPLOAD && !connection.hasEndedOutput();
-        return unread == 0 && mayHaveMore && connection.bytesWritten() <= LONGEST_REPORT;
+                : kind != Kind.STREAM && !connection.hasEndedOutput();
+        boolean isStream = connection.bytesWritten() > LONGEST_REPORT
+                || (connection.peerWrote() && observer.keepsVisitorsWaiting());
+        return unread == 0 && mayHaveMore && !isStream;
     }
 
     private Duration patience() {

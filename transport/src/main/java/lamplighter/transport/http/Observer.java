@@ -90,6 +90,11 @@ public interface Observer {
         return false;
     }
 
+    /** Whether the app has owed other visitors an answer for a while, and has given none. */
+    default boolean keepsVisitorsWaiting() {
+        return false;
+    }
+
     /** How long an app may take over what it has read from its socket, while it writes on. */
     default Duration grace() {
         return Duration.ofSeconds(10);

@@ -84,7 +84,7 @@ public final class ModelKeeper implements Keeper {
     }
 
     @Override
-    public Volume inherit(int handle, Listener listener) {
+    public Volume inherit(int handle, boolean isMounted, Listener listener) {
         Kept kept = byHandle.get(handle);
         kept.listeners.add(listener);
         return kept;
