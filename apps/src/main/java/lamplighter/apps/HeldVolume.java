@@ -1,7 +1,6 @@
 package lamplighter.apps;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The volume of one {@link App}. It is opened before the app's first run under this tenure, and stays open through its sleeps. A run has
  * ended only once its last save has, so that comes before a sleep, a release and the next run.
  *
- * <p>The app's record has the volume's id before the volume is made, its first mark before the app runs, its last mark before the
- * app leaves, and one now and then in between. So a head that the bucket has lost is never taken for a new volume.
+ * <p>It has one {@link VolumePhase}, which only {@link #step} changes. The app's record has the volume's id before the volume is made, and
+ * then a {@link RecordedMark}.
  */
 final class HeldVolume implements LoadedVolume.Holder {
     /** An object that is missing may be found so only by a run, so each try may cost a start. */
@@ -30,9 +29,6 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     private static final Duration LATE_WRITES_WITHIN = Duration.ofMillis(20);
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(5);
-
-    /** Each costs a write of the binding. It bounds what a head can lose unseen when no beat or edge tells the heir. */
-    private static final Duration RECORD_EVERY = Duration.ofMinutes(10);
 
     /** How an opening went. */
     sealed interface Opening {
@@ -57,32 +53,23 @@ final class HeldVolume implements LoadedVolume.Holder {
     private final Scheduler traffic;
     private final Consumer<String> ended;
     private final Runnable markWatcher = this::compareMarks;
+    private final RecordedMark recorded;
+    private VolumePhase phase = new VolumePhase.Resting();
     private @Nullable LoadedVolume loaded;
     private @Nullable Loss loss;
 
-    /** No later than when it was loaded. */
+    /** When the keeper was asked to load it, or an earlier time if that is not known. */
     private LocalTick loadedAt = LocalTick.LONG_AGO;
 
-    /** The latest mark that the app's record has, or will have with the slot's next write. */
-    private long recorded;
+    /** The openings, snapshots and reports of a loss that are under way. They may overlap each other, and any phase. */
+    private int errands;
 
-    private LocalTick recordedAt = LocalTick.LONG_AGO;
-    private boolean owesMark;
     private boolean looksSoon;
     private boolean awaitsVerdict;
-    private boolean isInUse;
     private boolean isReleased;
 
-    /** Whether its latest run has been asked to stop, and may be writing what it has kept in memory. */
-    private boolean isStopping;
-
-    /** Why that run's writes are lost, if they are. */
+    /** Why the writes of its latest run are lost, if that run was asked to stop. */
     private @Nullable String lostAtStop;
-
-    private int steps;
-
-    /** What waits while the volume is being replaced, and otherwise null. */
-    private @Nullable List<Runnable> afterReplacement;
 
     private LocalTick measuredAt = LocalTick.LONG_AGO;
     private OptionalLong reportedBytes = OptionalLong.empty();
@@ -93,6 +80,16 @@ final class HeldVolume implements LoadedVolume.Holder {
         this.tenure = tenure;
         this.traffic = traffic;
         this.ended = ended;
+        recorded = new RecordedMark(tenure, traffic);
+    }
+
+    /** Makes every transition. An illegal one throws, since it could give a run a version that is being replaced, or another run's writes. */
+    private void step(VolumePhase next) {
+        if (!phase.leadsTo(next)) {
+            throw new IllegalStateException("the volume of app %s, at generation %d, cannot go from %s to %s"
+                    .formatted(tenure.app(), tenure.generation(), phase, next));
+        }
+        phase = next;
     }
 
     /**
@@ -101,8 +98,8 @@ final class HeldVolume implements LoadedVolume.Holder {
      * @param stored what the app's record says, as just read
      */
     void open(@Nullable AppVolume stored, Consumer<Opening> reply) {
-        if (afterReplacement != null) {
-            afterReplacement.add(() -> open(stored, reply));
+        if (phase instanceof VolumePhase.Replacing(List<Runnable> waiting)) {
+            waiting.add(() -> open(stored, reply));
             return;
         }
         volumes.restsNoMore(this);
@@ -110,17 +107,17 @@ final class HeldVolume implements LoadedVolume.Holder {
             close();
         }
         watchMarks();
-        if (loaded != null && loaded.isOpen() && recorded > 0) {
+        if (loaded != null && loaded.isOpen() && recorded.hasFirst()) {
             reply.accept(new Opening.Open(loaded));
         } else if (loss != null && traffic.now().isBefore(loss.foundAt().plus(LOSS_STANDS_FOR))) {
             reply.accept(new Opening.Lost(loss.why()));
         } else if (isReleased || !tenure.isOpen() || volumes.isRidingOut()) {
             reply.accept(new Opening.Unavailable());
         } else {
-            steps++;
+            errands++;
             volumes.expect();
             Consumer<Opening> last = opening -> {
-                steps--;
+                errands--;
                 reply.accept(opening);
             };
             if (stored == null) {
@@ -147,15 +144,14 @@ final class HeldVolume implements LoadedVolume.Holder {
             loadedAt = ahead == null ? began : LocalTick.LONG_AGO;
         }
         loaded = volume;
-        recorded = stored.mark();
-        recordedAt = began;
+        recorded.wasRead(stored);
         volume.passTo(this);
         volume.open(tenure.generation(), volumes.marks.floorOf(stored));
         volume.awaitOpen(wasOpened -> {
             watchMarks();
             boolean isOpen = wasOpened && volume.isOpen();
             LoadedVolume.End end = volume.end();
-            if (isOpen && recorded == 0) {
+            if (isOpen && !recorded.hasFirst()) {
                 storeFirstMark(volume, reply);
             } else if (isOpen) {
                 volumes.opened(tenure.app(), traffic.now().since(began));
@@ -195,7 +191,7 @@ final class HeldVolume implements LoadedVolume.Holder {
                 then -> tenure.volumeBegun(volume.volume(), loadedAt, then),
                 marked -> open(marked, volume, reply),
                 refusal -> {
-                    if (volume.equals(loaded) && recorded == 0) {
+                    if (volume.equals(loaded) && !recorded.hasFirst()) {
                         close();
                     }
                     reply.accept(refusal);
@@ -204,7 +200,9 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** Once the first mark is stored. */
     private void open(AppVolume marked, LoadedVolume volume, Consumer<Opening> reply) {
-        recorded = volume.equals(loaded) ? marked.mark() : recorded;
+        if (volume.equals(loaded)) {
+            recorded.wasRead(marked);
+        }
         open(marked, reply);
     }
 
@@ -223,7 +221,10 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** Whether a run of that version could mount its folders now. */
     boolean isReadyFor(Definition version) {
         return version.folders().isEmpty()
-                || (loaded != null && loaded.isOpen() && recorded > 0 && afterReplacement == null);
+                || (loaded != null
+                        && loaded.isOpen()
+                        && recorded.hasFirst()
+                        && !(phase instanceof VolumePhase.Replacing));
     }
 
     /** What a run of that version mounts. */
@@ -234,14 +235,17 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     void runLaunched(Definition version) {
         volumes.restsNoMore(this);
-        isInUse = forRunOf(version) != null;
-        isStopping = false;
+        if (forRunOf(version) != null) {
+            step(new VolumePhase.InUse());
+        }
         lostAtStop = null;
         rest();
     }
 
     void runStops() {
-        isStopping = isInUse;
+        if (phase instanceof VolumePhase.InUse) {
+            step(new VolumePhase.Stopping());
+        }
     }
 
     /**
@@ -254,9 +258,9 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (why == null) {
             then.accept(Optional.empty());
         } else {
-            steps++;
+            errands++;
             volumes.lost.onceTold(() -> isReleased, () -> {
-                steps--;
+                errands--;
                 then.accept(Optional.of(VolumeUse.Loss.text(tenure.app().name(), why)));
             });
         }
@@ -264,7 +268,7 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** The app is asleep, or its run has no folders. */
     void rest() {
-        if (loaded != null && !isInUse) {
+        if (loaded != null && !phase.hasRun()) {
             volumes.rests(this);
         }
     }
@@ -290,11 +294,11 @@ final class HeldVolume implements LoadedVolume.Holder {
      * follows at once narrows what a crash can take, and the next reply would have needed it anyway.
      */
     void fellIdle(BooleanSupplier isBusy) {
-        if (isInUse && !looksSoon) {
+        if (phase.hasRun() && !looksSoon) {
             looksSoon = true;
             traffic.after(LATE_WRITES_WITHIN, () -> {
                 looksSoon = false;
-                if (isInUse && loaded != null && !isBusy.getAsBoolean()) {
+                if (phase.hasRun() && loaded != null && !isBusy.getAsBoolean()) {
                     loaded.saveWritten();
                 }
             });
@@ -318,11 +322,9 @@ final class HeldVolume implements LoadedVolume.Holder {
                     loaded.isNearlyFull(version.volumeBytes()),
                     isStuck()));
             reportUse(loaded);
-            if (!traffic.now().isBefore(recordedAt.plus(RECORD_EVERY)) && loaded.hasChanged()) {
-                record(loaded);
-            }
+            recorded.tend(loaded);
         }
-        if (isInUse && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
+        if (phase.hasRun() && loaded != null && !traffic.now().isBefore(measuredAt.plus(MEASURE_EVERY))) {
             measuredAt = traffic.now();
             loaded.measure();
         }
@@ -331,7 +333,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** A volume that rests has nothing to report. */
     private void reportUse(LoadedVolume volume) {
         long saves = volume.takeSaves();
-        if (isInUse || saves > 0 || !volume.bytes().equals(reportedBytes)) {
+        if (phase.hasRun() || saves > 0 || !volume.bytes().equals(reportedBytes)) {
             reportedBytes = volume.bytes();
             volumes.survey.used(tenure.app(), reportedBytes, saves);
         }
@@ -343,58 +345,36 @@ final class HeldVolume implements LoadedVolume.Holder {
      */
     void awaitLastSave(Consumer<Boolean> isSaved) {
         LoadedVolume volume = loaded;
-        boolean wasInUse = isInUse;
-        isInUse = false;
-        if (!wasInUse || volume == null) {
-            isSaved.accept(!wasInUse);
+        if (!phase.hasRun()) {
+            isSaved.accept(true);
             return;
         }
-        if (volume.isProvisional()) {
-            isStopping = false;
-            takeBack(volume, () -> isSaved.accept(true));
-            return;
+        step(new VolumePhase.Saving(phase.isInAStop() && volume != null && !volume.isProvisional()));
+        Consumer<Boolean> over = outcome -> {
+            step(new VolumePhase.Resting());
+            isSaved.accept(outcome);
+        };
+        if (volume == null) {
+            over.accept(false);
+        } else if (volume.isProvisional()) {
+            takeBack(volume, () -> over.accept(true));
+        } else {
+            recorded.expectLast();
+            volume.measure();
+            volume.awaitSettled(isSettled -> {
+                if (isSettled) {
+                    recorded.review(volume);
+                } else {
+                    changed(); // Those who wait hear of the end before the holder does.
+                }
+                over.accept(isSettled);
+            });
         }
-        steps++;
-        owesMark = true;
-        volume.measure();
-        volume.awaitSettled(isSettled -> {
-            steps--;
-            recordMark();
-            if (isSettled) {
-                isStopping = false;
-            } else {
-                changed(); // Those who wait hear of the end before the holder does.
-            }
-            isSaved.accept(isSettled);
-        });
     }
 
     /** Its next opening does that. One follows at once, so that no export or backup has the writes of a version that failed. */
     private void takeBack(LoadedVolume volume, Runnable done) {
-        steps++;
-        volume.closeThen(() -> traffic.execute(() -> {
-            steps--;
-            open(volume.volume(), _ -> done.run());
-        }));
-    }
-
-    private void recordMark() {
-        if (owesMark && loaded != null && (loaded.isSettled() || !loaded.isOpen())) {
-            owesMark = false;
-            LoadedVolume.End end = loaded.end();
-            // A loss may have shown only by a mark that this box was told of, and the next box must see it too.
-            if (loaded.hasChanged() || (end != null && end.cause() == Keeper.Cause.STATE_LOST)) {
-                record(loaded);
-            }
-        }
-    }
-
-    private void record(LoadedVolume volume) {
-        if (recorded > 0 && volume.volume().mark() > recorded) {
-            recorded = volume.volume().mark();
-            recordedAt = traffic.now();
-            tenure.volumeSaved(volume.volume(), _ -> {});
-        }
+        volume.closeThen(() -> traffic.execute(() -> open(volume.volume(), _ -> done.run())));
     }
 
     /** The app is leaving this box, or is forgotten. What is unsaved was never confirmed. */
@@ -417,8 +397,8 @@ final class HeldVolume implements LoadedVolume.Holder {
      */
     void edit(String id, VolumeEdit edit, Runnable done) {
         LoadedVolume volume = loaded;
-        if (afterReplacement != null) {
-            afterReplacement.addFirst(() -> edit(id, edit, done));
+        if (phase instanceof VolumePhase.Replacing(List<Runnable> waiting)) {
+            waiting.addFirst(() -> edit(id, edit, done));
         } else if (volume == null || !volume.volume().id().equals(id)) {
             done.run();
         } else if (!edit.replaces()) {
@@ -430,25 +410,23 @@ final class HeldVolume implements LoadedVolume.Holder {
                 }
             });
         } else {
-            var waiting = new ArrayList<Runnable>();
-            afterReplacement = waiting;
-            steps++;
+            var replacing = new VolumePhase.Replacing();
+            step(replacing);
             volume.edit(
                     edit,
                     _ -> traffic.execute(() -> {
                         volume.close();
-                        steps--;
-                        afterReplacement = null;
+                        step(new VolumePhase.Resting());
                         done.run();
-                        waiting.forEach(Runnable::run);
+                        replacing.waiting().forEach(Runnable::run);
                     }));
         }
     }
 
     void snapshot(LoadedVolume volume, VolumeEdit edit, Consumer<Boolean> isTaken) {
-        steps++;
+        errands++;
         volume.edit(edit, taken -> {
-            steps--;
+            errands--;
             isTaken.accept(taken);
         });
     }
@@ -486,23 +464,20 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     @Override
     public void changed() {
-        if (isRetired()) {
+        if (isRetired() || loaded == null) {
             return;
         }
-        if (loaded != null) {
-            reportUse(loaded);
-        }
-        LoadedVolume.End end = loaded == null ? null : loaded.end();
-        owesMark |= end != null;
-        recordMark();
-        if (end == null || loaded == null) {
+        reportUse(loaded);
+        recorded.review(loaded);
+        LoadedVolume.End end = loaded.end();
+        if (end == null) {
             return;
         }
-        boolean cutsAStop = isStopping && !loaded.isProvisional() && !loaded.isSettled();
+        boolean cutsAStop = phase.isInAStop() && !loaded.isProvisional() && !loaded.isSettled();
         if ((cutsAStop || loaded.lacksChanges()) && !tenure.hasEnded()) {
             String why = end.cause() == Keeper.Cause.CLOSED ? "its box had to stop it at once" : end.reason();
             volumes.lost.note(tenure.app(), why);
-            lostAtStop = isStopping ? why : null;
+            lostAtStop = phase.isInAStop() ? why : null;
         }
         volumes.marks.closed(loaded.volume(), markWatcher);
         loaded = null;
@@ -513,7 +488,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (end.cause() != Keeper.Cause.CLOSED) {
             volumes.ended(tenure.app(), end.reason());
         }
-        if (isInUse) {
+        if (phase.hasRun()) {
             ended.accept(end.reason());
         }
     }
@@ -532,7 +507,7 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** Whether closing it would lose nothing, and hold up nobody. */
     boolean isIdle() {
-        return isAtRest() && !isInUse && (loaded == null || !loaded.isOpen() || loaded.isSettled());
+        return isAtRest() && !phase.hasRun() && (loaded == null || !loaded.isOpen() || loaded.isSettled());
     }
 
     long memoryBytes() {
@@ -559,11 +534,16 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** False during an opening or a last save, and while writes are provisional. */
     boolean isAtRest() {
-        return steps == 0 && (loaded == null ? !isInUse : !loaded.isProvisional());
+        return errands == 0
+                && switch (phase) {
+                    case VolumePhase.Resting _ -> loaded == null || !loaded.isProvisional();
+                    case VolumePhase.InUse _, VolumePhase.Stopping _ -> loaded != null && !loaded.isProvisional();
+                    case VolumePhase.Saving _, VolumePhase.Replacing _ -> false;
+                };
     }
 
     LoadedVolume.@Nullable Saved save() {
-        return loaded != null && loaded.isOpen() && recorded > 0 ? loaded.save() : null;
+        return loaded != null && loaded.isOpen() && recorded.hasFirst() ? loaded.save() : null;
     }
 
     /** Does nothing the second time. */
@@ -572,8 +552,7 @@ final class HeldVolume implements LoadedVolume.Holder {
             return;
         }
         loaded = volumes.inherit(saved);
-        recordedAt = LocalTick.LONG_AGO; // The last agent's next record may have been due.
-        recorded = 1; // The record has at least the first mark, and a later one is never lowered.
+        recorded.wasInherited();
         loaded.passTo(this);
         watchMarks();
         rest();
