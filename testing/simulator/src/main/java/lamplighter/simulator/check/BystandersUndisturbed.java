@@ -262,8 +262,10 @@ final class BystandersUndisturbed extends Checker {
                         app.id().equals(stoppedBy(order)) && (mayBeBarred || !(order instanceof Order.Define)))) {
             return true;
         }
-        boolean isForAnother = waitingIn(tenure).stream()
-                .anyMatch(order -> order instanceof Order.HandOver(AppId id) && id != null && !id.equals(app.id()));
+        // An app whose own move has been ordered is no bystander of another's.
+        boolean isForAnother = !waitingIn(tenure).contains(new Order.HandOver(app.id()))
+                && waitingIn(tenure).stream()
+                        .anyMatch(order -> order instanceof Order.HandOver one && one.app() != null);
         var held = new Held(tenure.slot(), tenure.generation());
         if (tenure instanceof Holding holding && holding.wasGivenUp() && unwritable.contains(held)) {
             return true; // No order closed it, and orders pile up because the box cannot answer them.
