@@ -145,20 +145,23 @@ public final class AppAtHand {
     /** See {@link Heads#edit}. The mark of a volume that this makes is recorded, so that its loss would be seen. */
     public CompletableFuture<?> edit(AppVolume volume, VolumeEdit edit) {
         return new Heads(session, volume)
-                .edit(
-                        edit,
-                        () -> give(found -> {
-                            if (!found.state().versions().hasVolume(volume.id())) {
-                                throw OperatorException.conflict(
-                                        "app %s was given another volume while this ran".formatted(name));
-                            }
-                            return new Order.EditVolume(found.row().id(), volume.id(), edit);
-                        }))
+                .edit(edit, () -> askOwner(volume, edit))
                 .thenCompose(mark -> volume.mark() > 0
                         ? Futures.done()
                         : amend((app, _) ->
                                 Optional.of(new DefinitionEdit.VolumeSaved(app, volume.savedUpTo(mark.sequence())))))
                 .thenCompose(_ -> edit.replaces() ? tellOwnerTheSize() : Futures.done());
+    }
+
+    private CompletableFuture<Void> askOwner(AppVolume volume, VolumeEdit edit) {
+        String ask = session.context().uniqueId();
+        return give(found -> {
+            if (!found.state().versions().hasVolume(volume.id())) {
+                throw OperatorException.conflict("app %s was given another volume while this ran".formatted(name));
+            }
+            return new Order.EditVolume(
+                    found.row().id(), volume.id(), edit, found.roster().format() >= Format.V5 ? ask : null);
+        });
     }
 
     /**

@@ -664,6 +664,7 @@ public final class Holding implements Tenure {
                     GetResult.Found found = lost.current();
                     Binding amended = SlotReads.decode(slot(), found);
                     if (found != null && amended != null && amended.carriesOn(next)) {
+                        orders.wasFollowed(next);
                         confirm(amended, new ConditionalWrite.Landed(found.tag(), found.now()));
                         return;
                     }

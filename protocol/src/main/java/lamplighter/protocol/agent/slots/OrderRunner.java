@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.Catalog;
 import lamplighter.protocol.state.catalog.Hostname;
@@ -89,6 +90,14 @@ final class OrderRunner {
     /** The holding has closed and opened again, which dropped the waits that were under way. */
     void beginAgain() {
         begun.clear();
+    }
+
+    /**
+     * That write has landed, and others have followed it unseen. An edit that it answered may have been ordered again since, and the volume
+     * may be open by now, so the old answer must not stand for the new order.
+     */
+    void wasFollowed(Binding written) {
+        begun.keySet().removeIf(key -> key instanceof Order.EditVolume edit && !written.holds(edit));
     }
 
     /** Whether the next write may carry it out. */

@@ -139,11 +139,14 @@ public sealed interface Order {
     /**
      * Makes the edit, if the owner has that volume open. Otherwise the operator makes it, so only the volume's head says how it has ended.
      * The owner answers only once it has made the edit, or has the volume open no more.
+     *
+     * @param ask unique, since an answer says only that the volume was not open at some time after that very order was given
      */
     record EditVolume(
             @Format4 AppId app,
             @Format4 String volume,
-            @Format4 VolumeEdit edit) implements Order {}
+            @Format4 VolumeEdit edit,
+            @Format5 @Nullable String ask) implements Order {}
 
     /** Follows a restore or an import, which no box may have seen. The owner puts the size in its records of usage. Only format 5 has it. */
     record RecordVolumeSize(
