@@ -24,6 +24,8 @@ The edit and the confirming save are conditional puts on the same head, so only 
 
 - 0.7.0 took one snapshot for each version and tenure. A set version can be tried again after its fallback has confirmed writes, so that snapshot would have lost them. Each try now has its own.
 - A crash loop would then have crowded out every other `deploy` and `undo` snapshot. A repeat takes the place of the last repeat.
+- The head knows nothing of folders. The app's record must [keep them](bugs/seen-writes-in-a-new-folder-vanish.md) before the confirming save is asked for.
+- [Copies and other snapshots](bugs/backup-keeps-a-failed-deploys-writes.md) must heed the checkpoint too.
 - An app's first version is not provisional. It has no version to return to, and some programs write their configuration, exit, and expect to find it at their next start.
 
 ## Cost

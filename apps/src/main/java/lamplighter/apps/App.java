@@ -347,9 +347,10 @@ final class App {
         return !next.folders().isEmpty() && versions.isUntried(next) && !volume.checkpoint.isTakenFor(next);
     }
 
-    /** A job's result leaves its run even if it fails, unless it is on trial. So its writes are not provisional. */
+    /** A scheduled try gives a result even if it fails. So its writes are provisional only if new folders must be stored before they stay. */
     private LoadedVolume.Terms termsFor(Definition version) {
-        boolean isProvisional = box.volumes.canTakeBack && (versions.hasTrial() || !job.mayBe(version));
+        boolean isProvisional = box.volumes.canTakeBack
+                && (versions.hasTrial() || !job.wouldTry(version) || versions.bringsFolders(version));
         return new LoadedVolume.Terms(
                 versions.foldersToCheck(version), isProvisional ? volume.checkpoint.idFor(version) : null);
     }
@@ -431,7 +432,7 @@ final class App {
             job.tryIfOwed(definition);
         }
         volume.runLaunched(definition);
-        volume.checkpoint.runLaunched(definition);
+        volume.checkpoint.runLaunched(definition, versions.bringsFolders(definition));
         visitors.runLaunched();
         health.launched(definition);
         setAwake(true);

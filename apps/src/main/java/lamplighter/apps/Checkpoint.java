@@ -19,6 +19,13 @@ final class Checkpoint {
     private final HeldVolume held;
     private @Nullable Taken forNextRun;
     private @Nullable Taken ofRun;
+
+    /** That of the first run whose writes stayed, if the same version has been started again at once, as after its keeper's death. */
+    private @Nullable Taken ofEarlierRun;
+
+    /** The version of that run, until the app's record has been asked to keep the folders that it brings. */
+    private @Nullable Definition withNewFolders;
+
     private long lastVersion = -1;
 
     Checkpoint(HeldVolume held) {
@@ -51,20 +58,36 @@ final class Checkpoint {
         return forNextRun != null && isTakenFor(version) ? forNextRun.id() : null;
     }
 
-    void runLaunched(Definition version) {
+    void runLaunched(Definition version, boolean bringsFolders) {
+        Taken stayed = beforeWritesThatStay();
+        ofEarlierRun = stayed != null && stayed.version() == version.version() ? stayed : null;
         ofRun = isTakenFor(version) ? forNextRun : null;
         forNextRun = null;
         if (ofRun != null) {
             ofRun.volume().runLaunched();
         }
+        withNewFolders = bringsFolders && ofRun != null && ofRun.volume().isProvisional() ? version : null;
+    }
+
+    /** The version whose folders must be stored before that volume's next save, which makes its writes stay. It is given only once. */
+    @Nullable
+    Definition takeFoldersOwedBy(LoadedVolume volume) {
+        Definition owed = ofRun != null && ofRun.volume().equals(volume) ? withNewFolders : null;
+        withNewFolders = null;
+        return owed;
+    }
+
+    private @Nullable Taken beforeWritesThatStay() {
+        if (ofEarlierRun != null || ofRun == null) {
+            return ofEarlierRun;
+        }
+        return ofRun.volume().isProvisional() || ofRun.volume().saved() == ofRun.saved() ? null : ofRun;
     }
 
     /** What to add to the cause of the last run's failure. It is empty if the volume is as it was. */
     String whatStays() {
-        Taken before = ofRun;
+        Taken before = beforeWritesThatStay();
         return before == null
-                        || before.volume().isProvisional()
-                        || before.volume().saved() == before.saved()
                 ? ""
                 : "; its writes to the volume stay, since they may have been seen, and snapshot %s is from before them"
                         .formatted(before.id());

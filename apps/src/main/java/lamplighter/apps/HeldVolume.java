@@ -61,7 +61,7 @@ final class HeldVolume implements LoadedVolume.Holder {
     /** When the keeper was asked to load it, or an earlier time if that is not known. */
     private LocalTick loadedAt = LocalTick.LONG_AGO;
 
-    /** The openings, snapshots and reports of a loss that are under way. They may overlap each other, and any phase. */
+    /** The openings, snapshots, records of folders and reports of a loss that are under way. They may overlap each other, and any phase. */
     private int errands;
 
     private boolean looksSoon;
@@ -372,7 +372,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         }
     }
 
-    /** Its next opening does that. One follows at once, so that no export or backup has the writes of a version that failed. */
+    /** Its next opening does that. One follows at once, so that the head soon ceases to have the writes of a version that failed. */
     private void takeBack(LoadedVolume volume, Runnable done) {
         volume.closeThen(() -> traffic.execute(() -> open(volume.volume(), _ -> done.run())));
     }
@@ -438,12 +438,31 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     @Override
     public void awaitTurn(LocalTick lastSaved, Runnable turn) {
-        // A retired agent asks only for the replies that it still carries. Another bucket has a budget of its own.
-        if (isRetired() || !sharesTheBucket()) {
+        LoadedVolume volume = loaded;
+        Definition withNewFolders = volume == null ? null : checkpoint.takeFoldersOwedBy(volume);
+        if (volume != null && withNewFolders != null) {
+            keepFolders(withNewFolders, volume, () -> awaitTurn(lastSaved, turn));
+        } else if (isRetired() || !sharesTheBucket()) {
+            // A retired agent asks only for the replies that it still carries. Another bucket has a budget of its own.
             turn.run();
         } else {
             tenure.awaitTurnToSave(lastSaved, () -> traffic.execute(turn));
         }
+    }
+
+    /** Before the save that makes a run's writes stay, or an heir could run a version that lacks their folder (rule 30). */
+    private void keepFolders(Definition version, LoadedVolume volume, Runnable save) {
+        errands++;
+        tenure.keepFolders(
+                version,
+                isStored -> traffic.execute(() -> {
+                    errands--;
+                    if (isStored) {
+                        save.run();
+                    } else if (volume.equals(loaded)) {
+                        close();
+                    }
+                }));
     }
 
     @Override

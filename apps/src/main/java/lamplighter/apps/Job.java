@@ -108,9 +108,14 @@ final class Job {
         return last != null;
     }
 
-    /** A run of that version is starting. It is a try if one is owed, unless the version is known to be a server's. */
+    /** Whether a run of that version is a try. It is if one is owed, unless the version is known to be a server's. */
+    boolean wouldTry(Definition run) {
+        return isOwed() && mayBe(run) && !listens(run);
+    }
+
+    /** A run of that version is starting. */
     void tryIfOwed(Definition run) {
-        if (!running && isOwed() && mayBe(run) && !listens(run)) {
+        if (!running && wouldTry(run)) {
             record(nextTry(run));
             running = true;
             due = null;

@@ -59,8 +59,11 @@ final class NextVersion {
 
     /** Whether that version has a folder which the app would lack if the bucket never heard that the version has served. */
     boolean bringsFolders(Definition version) {
-        Definition without = trial == null ? given().fallback() : settled();
-        return without != null && !FolderPaths.areWithin(version.folders(), without.folders());
+        return lacksFoldersOf(version, given().fallback()) || (trial != null && lacksFoldersOf(version, settled()));
+    }
+
+    private static boolean lacksFoldersOf(Definition version, @Nullable Definition other) {
+        return other != null && !FolderPaths.areWithin(version.folders(), other.folders());
     }
 
     /** Whether that version is to take over from one that has served. */

@@ -428,7 +428,8 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         hangs().clear();
         unfinished().cancelProbes();
         forwarded.forEach(AppRequest::noteRunIsGone);
-        if (exit == AppRun.Exit.CLEAN && !wasTold && app.job.mayBe(definition())) {
+        boolean hasFinished = exit == AppRun.Exit.CLEAN && !wasTold && app.job.mayBe(definition());
+        if (hasFinished || (app.job.isRunning() && exit != AppRun.Exit.UNAVAILABLE)) {
             confirmWrites();
         }
         app.volume.awaitLastSave(isSaved -> {
@@ -443,7 +444,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         });
     }
 
-    /** It has become ready, or has finished its job. */
+    /** It has become ready, or its job has a result. */
     private void confirmWrites() {
         Optional.ofNullable(tenure.volume()).ifPresent(LoadedVolume::confirm);
     }

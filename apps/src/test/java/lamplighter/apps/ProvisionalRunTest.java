@@ -46,6 +46,7 @@ class ProvisionalRunTest {
         box.pass(2);
         assertThat(cause()).isEqualTo("it exited");
         assertThat(keeper.loaded).hasSize(2);
+        assertThat(shop.foldersKept).isEmpty();
         assertThat(terms()).isEqualTo(new LoadedVolume.Terms(null, null));
     }
 
@@ -58,6 +59,50 @@ class ProvisionalRunTest {
 
         assertThat(cause()).contains("its writes to the volume stay", checkpoint);
         assertThat(keeper.loaded).hasSize(1);
+    }
+
+    @Test
+    void soDoesThatOfTheRunThatFollowsItsKeepersDeath() {
+        box.apps.deploy(shop, definition(2, "image", "deaf", "volume", "/data"), failure::complete);
+        launchAndWrite();
+        String checkpoint = terms().checkpoint();
+        shop.run().tenure.commit(new byte[1], _ -> {});
+        box.pass(1);
+        shop.run().exit(AppRun.Exit.INTERRUPTED);
+        box.pass(5);
+        assertThat(terms().checkpoint()).isNotEqualTo(checkpoint);
+        shop.run().exit(AppRun.Exit.OTHER);
+        box.pass(3);
+
+        assertThat(cause()).contains("its writes to the volume stay", checkpoint);
+    }
+
+    /** An heir would find the writes, and run a version that lacks their folder. */
+    @Test
+    void noWriteStaysBeforeItsFolderDoes() {
+        box.apps.deploy(shop, definition(2, "image", "deaf", "volume", "/data,/new"), failure::complete);
+        launchAndWrite();
+        shop.storesVerdicts = false;
+        shop.run().tenure.commit(new byte[1], _ -> {});
+        box.pass(3);
+        assertThat(shop.run().tenure.volume().saved()).isZero();
+
+        shop.storesVerdicts = true;
+        box.pass(3);
+        assertThat(shop.foldersKept).containsExactly("/data", "/new");
+        assertThat(shop.run().tenure.volume().saved()).isOne();
+    }
+
+    @Test
+    void aScheduleDoesNotMakeThemStayIfAVisitorStartedTheRun() {
+        set(definition(2, "image", "broken", "volume", "/data", "schedule", "0 0 1 1 *"));
+        CompletableFuture<String> reply = shop.get("/", ofMillis(10));
+        launchAndWrite();
+        assertThat(terms().checkpoint()).startsWith("deploy-2-");
+        box.pass(5);
+
+        assertThat(reply).isCompletedWithValue("200 from version 1");
+        assertThat(keeper.loaded).hasSize(2);
     }
 
     @Test
@@ -141,6 +186,10 @@ class ProvisionalRunTest {
     /** Until it has been launched, and has written. */
     private void deployBroken() {
         box.apps.deploy(shop, definition(2, "image", "broken", "volume", "/data,/new"), failure::complete);
+        launchAndWrite();
+    }
+
+    private void launchAndWrite() {
         for (int step = 0; step < 1000 && box.runs.size() < 2; step++) {
             box.pass(0.01);
         }

@@ -311,6 +311,7 @@ final class TestBox implements Machine, Tenure, Gate {
 
     /** A start first sleeps or computes as the test says, and takes its memory only at its end. */
     final class TestApp implements AppTenure {
+        final List<String> foldersKept = new ArrayList<>();
         final String name;
         final List<String> answers = new ArrayList<>();
         final List<String> complaints = new ArrayList<>();
@@ -436,6 +437,14 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         public void awaitVerdict(Runnable stored) {
             once(() -> storesVerdicts, stored);
+        }
+
+        @Override
+        public void keepFolders(Definition run, Consumer<Boolean> isStored) {
+            once(() -> storesVerdicts, () -> {
+                foldersKept.addAll(run.folders());
+                isStored.accept(true);
+            });
         }
 
         private void once(BooleanSupplier condition, Runnable then) {

@@ -27,6 +27,10 @@ final class Draft {
     private int serial;
     private @Nullable ObjectId base;
     private @Nullable String checkpoint;
+
+    /** What the latest {@code deploy} snapshot holds, while that is or may become the checkpoint. */
+    private @Nullable Inventory atCheckpoint;
+
     private byte[] root;
     private List<ObjectId> hot;
 
@@ -79,10 +83,17 @@ final class Draft {
         return snapshots.stream().filter(one -> one.id().equals(id)).findFirst().orElse(null);
     }
 
-    /** Returns why it took none, or null if there is now a snapshot of that id. */
+    /** Returns why it took none, or null if there is now a snapshot of that id. It leaves provisional changes out. */
     @Nullable
     String takeSnapshot(String id, StoreTime now) {
-        return takeSnapshot(id, now, new Inventory(root, objects));
+        if (checkpoint == null && Retention.DEPLOY.has(id) && snapshot(id) == null) {
+            atCheckpoint = new Inventory(root, List.copyOf(objects));
+        }
+        return takeSnapshot(id, now, confirmedOr(new Inventory(root, objects)));
+    }
+
+    private Inventory confirmedOr(Inventory version) {
+        return checkpoint == null || atCheckpoint == null ? version : atCheckpoint;
     }
 
     /** Keeps the version of the last cut, which must have been acknowledged. What was dropped since has not been deleted yet. */
@@ -90,12 +101,13 @@ final class Draft {
         var named = new TreeSet<>(objects);
         named.addAll(droppedSinceCut);
         named.removeIf(object -> !last.isAfter(object));
-        if (snapshot(id) == null && takeSnapshot(id, now, new Inventory(last.root(), named)) == null) {
+        if (snapshot(id) == null && takeSnapshot(id, now, confirmedOr(new Inventory(last.root(), named))) == null) {
             garbage.removeIf(named::contains);
         }
     }
 
-    private @Nullable String takeSnapshot(String id, StoreTime now, Inventory version) {
+    @Nullable
+    String takeSnapshot(String id, StoreTime now, Inventory version) {
         if (snapshot(id) != null) {
             return null;
         }
@@ -112,6 +124,7 @@ final class Draft {
 
     void setCheckpoint(@Nullable String snapshot) {
         checkpoint = snapshot;
+        atCheckpoint = snapshot == null ? null : atCheckpoint;
     }
 
     void dropSnapshot(String id) {

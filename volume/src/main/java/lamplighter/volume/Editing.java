@@ -68,7 +68,21 @@ final class Editing {
         }
     }
 
+    /** Its snapshot has provisional changes only if it is there to take them back. */
     private void draft(int opening, @Nullable Inventory replacement) {
+        String checkpoint = seen.head().checkpoint();
+        if (checkpoint == null || checkpoint.equals(edit.restore())) {
+            draft(opening, replacement, null);
+        } else {
+            seen.inventory(
+                    requireNonNull(seen.head().snapshot(checkpoint)),
+                    confirmed -> draft(opening, replacement, confirmed),
+                    this::failed);
+        }
+    }
+
+    /** @param kept what the snapshot holds, unless that is the head's own version */
+    private void draft(int opening, @Nullable Inventory replacement, @Nullable Inventory kept) {
         seen.base(
                 inBase -> {
                     Head opened = seen.head()
@@ -78,7 +92,9 @@ final class Editing {
                                     store.context().random().nextLong());
                     var made = new ArrayList<StoredObject>();
                     var draft = new Draft(opened, inBase, made::add);
-                    String refusal = draft.takeSnapshot(edit.snapshot(), now);
+                    String refusal = kept == null
+                            ? draft.takeSnapshot(edit.snapshot(), now)
+                            : draft.takeSnapshot(edit.snapshot(), now, kept);
                     if (refusal != null) {
                         reply.accept(new SaveResult.Refused(refusal));
                         return;

@@ -85,7 +85,7 @@ public enum Retention {
                 .anyMatch(one -> has(one.id()) && now.since(one.at()).abs().compareTo(within) < 0);
     }
 
-    private boolean has(String id) {
+    boolean has(String id) {
         return id.startsWith(id(""));
     }
 }

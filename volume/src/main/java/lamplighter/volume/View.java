@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Context;
@@ -81,6 +82,20 @@ public final class View implements Version {
     /** Oldest first. */
     public List<Snapshot> snapshots() {
         return head.snapshots();
+    }
+
+    /** The snapshot that has all that was confirmed, if this has changes that the next opening would take back (rule 30). */
+    public @Nullable String checkpoint() {
+        return head.checkpoint();
+    }
+
+    /** The snapshot from before a run of that version whose writes were not taken back, if there was such a run. */
+    public Optional<String> beforeKeptWritesOf(long version) {
+        return head.snapshots().stream()
+                .map(Snapshot::id)
+                .filter(id -> id.startsWith(Retention.DEPLOY.id(version + "-")))
+                .filter(id -> !id.equals(head.checkpoint()) && head.snapshot(Retention.undoing(id)) == null)
+                .findFirst();
     }
 
     /** A view of one of the snapshots. */

@@ -87,9 +87,33 @@ class CheckpointTest {
     }
 
     @Test
+    void noOtherSnapshotHasWhatMayBeTakenBack() {
+        owner.volume.drop(old);
+        owner.save("migrated");
+        owner.snapshot("manual-1");
+        edit(VolumeEdit.taking("manual-2"));
+        edit(new VolumeEdit("undo-1", "manual-1", null));
+        Volume heir = yard.owner(2).volume;
+        heir.dropSnapshot("deploy-2", _ -> {});
+        yard.settle();
+        assertThat(yard.<Boolean>await(yard.store()::collect)).isTrue();
+
+        for (String id : List.of("manual-1", "manual-2", "undo-1")) {
+            var kept = (ReadResult.Found)
+                    yard.<ReadResult>await(reply -> yard.view().snapshot(id, reply));
+            assertThat(rootOf(kept.view())).as(id).isEqualTo("old");
+            assertThat(yard.fetch(kept.view(), old)).isInstanceOf(FetchResult.Fetched.class);
+        }
+    }
+
+    @Test
     void anOperatorsRestoreIsNotTakenBack() {
+        yard.<Boolean>await(reply -> owner.volume.confirm(() -> reply.accept(true)));
         owner.save("wanted");
         owner.snapshot("manual-1");
+        owner.save("later");
+        owner.snapshot("deploy-3");
+        owner.volume.beginProvisional("deploy-3");
         owner.save("migrated");
         edit(new VolumeEdit("undo-1", "manual-1", null));
 

@@ -420,9 +420,13 @@ final class DefinitionChange {
         CompletableFuture<?> tidied = kind != Kind.CREATE
                 ? steerBack(versions.current().constraint())
                 : versions.mayRun() || failed.isEmpty() ? finishCreation(versions) : registry.abandon(app);
-        return tidied.thenApply(_ -> {
+        List<Long> cutOff =
+                deploys() && failed.isPresent() ? requireNonNull(intent).triesCutOffIn(versions) : List.of();
+        CompletableFuture<String> remains =
+                tidied.thenCompose(_ -> CutOffTries.whatStays(context, versions.volume(), cutOff));
+        return remains.thenApply(whatStays -> {
             if (failed.isPresent()) {
-                String report = reportOf(failed.get(), versions);
+                String report = reportOf(failed.get(), versions) + whatStays;
                 throw kind == Kind.DEPLOY || kind == Kind.ROLLBACK
                         ? new OperatorException(
                                 report,

@@ -65,6 +65,14 @@ record Intent(
         return Optional.empty();
     }
 
+    /** The versions of its tries that a death or a move has ended, oldest first. */
+    List<Long> triesCutOffIn(Versions versions) {
+        return versions.log().stream()
+                .filter(end -> isOwn(end) && (end.ending() == Ending.DIED || end.ending() == Ending.INTERRUPTED))
+                .map(Outcome::version)
+                .toList();
+    }
+
     /** Whether the app's last change is a try of this one, which has then met its precondition, and made it false. */
     boolean isLastIn(Versions versions) {
         Versions.Attempt underWay = versions.deploying();

@@ -110,13 +110,22 @@ public final class Download {
         });
     }
 
+    /** A new version's provisional writes are left out, since they may be taken back (rule 30). */
     private CompletableFuture<ReadResult> pinned(ReadResult read) {
-        if (snapshot == null || !(read instanceof ReadResult.Found(View view))) {
+        if (!(read instanceof ReadResult.Found(View view))) {
+            return completedFuture(read);
+        }
+        String id = view.checkpoint() == null ? snapshot : view.checkpoint();
+        if (id == null) {
             return completedFuture(read);
         }
         var kept = new CompletableFuture<ReadResult>();
-        view.snapshot(snapshot, result -> kept.complete(result instanceof ReadResult.Absent ? read : result));
-        return kept;
+        view.snapshot(id, kept::complete);
+        return kept.thenCompose(result -> !(result instanceof ReadResult.Absent)
+                ? completedFuture(result)
+                : view.checkpoint() == null
+                        ? completedFuture(read)
+                        : heads.read().thenCompose(this::pinned));
     }
 
     private CompletableFuture<Result> again() {

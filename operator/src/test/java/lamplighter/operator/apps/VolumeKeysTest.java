@@ -203,6 +203,63 @@ class VolumeKeysTest extends DefinedFleet {
     }
 
     @Test
+    void aFallbackHasTheFoldersInWhichWritesStay() {
+        deploy("command=v1", "volume=/data");
+        Definition failed = set("command=v2", "volume=/data,/new");
+
+        keepFoldersOf(failed);
+        cluster.powerOff(owner());
+
+        assertThat(stored().fallback().folders()).containsExactly("/data", "/new");
+    }
+
+    @Test
+    void soHasTheNextImage() {
+        deploy("image=shop");
+        cluster.tagged = "second";
+        cluster.imageFolders = List.of("/assets");
+        Definition failed = set("image=shop");
+        keepFoldersOf(failed);
+        cluster.serving(SHOP).failed(failed, "it exited");
+        world.runUntil(() -> stored().failure() != null);
+        cluster.tagged = "third";
+        cluster.imageFolders = List.of();
+
+        assertThat(deploy("image=shop").folders()).containsExactly("/assets");
+    }
+
+    @Test
+    void andTheVersionThatAFailedDeployLeavesUntilItsFoldersAreNamedAgain() {
+        deploy("command=v1", "volume=/data");
+        var broken = definitions.deploy(SHOP, keys("command=broken", "volume=/data,/new"), LIMIT);
+        world.runUntil(() -> cluster.deployed.size() == 2);
+        keepFoldersOf(cluster.deployed.getLast());
+        assertThatThrownBy(() -> world.await(broken)).hasMessageContaining("version 1 stays");
+
+        assertThat(onBox(SHOP).folders()).containsExactly("/data", "/new");
+        assertThat(deploy("command=v3").folders()).containsExactly("/data", "/new");
+        assertThat(set("volume=/data").folders()).containsExactly("/data");
+    }
+
+    @Test
+    void aVersionThatWasSetInheritsWhatItsFallbackGetsFromTheBoxsImage() {
+        Definition failed = set("image=shop", "command=typo");
+        var started = new CompletableFuture<Definition>();
+        cluster.serving(SHOP).pin(stored().fallback().declaring(List.of("/data")), started::complete);
+        assertThat(world.await(started).folders()).containsExactly("/data");
+
+        assertThat(stored().current().version()).isEqualTo(failed.version());
+        assertThat(stored().current().folders()).containsExactly("/data");
+        assertThat(deploy("command=mended").folders()).containsExactly("/data");
+    }
+
+    private void keepFoldersOf(Definition run) {
+        var isStored = new CompletableFuture<Boolean>();
+        cluster.serving(SHOP).keepFolders(run, isStored::complete);
+        assertThat(world.await(isStored)).isTrue();
+    }
+
+    @Test
     void itsRecordOutlastsDeploysAndMoves() {
         deploy("volume=/data");
         var answers = new ArrayList<AppVolume>();

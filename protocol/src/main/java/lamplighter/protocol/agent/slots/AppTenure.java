@@ -223,6 +223,14 @@ public interface AppTenure {
         stored.run();
     }
 
+    /**
+     * Stores that whatever runs in place of that version has its folders too. Answers, on any thread, with true once the bucket has that, or
+     * with false if the app leaves first. Only in bucket format 5.
+     */
+    default void keepFolders(Definition run, Consumer<Boolean> isStored) {
+        isStored.accept(true);
+    }
+
     /** As of the latest read of its state. Null until a time of its schedule has come. */
     default @Nullable JobResult lastJob() {
         return null;

@@ -386,6 +386,11 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
+    public void keepFolders(Definition run, Consumer<Boolean> isStored) {
+        ownership.context().scheduler().execute(() -> holding.definitions().keepFolders(this, run, isStored));
+    }
+
+    @Override
     public @Nullable JobResult lastJob() {
         return lastJob;
     }

@@ -254,13 +254,23 @@ final class HeldDefinitions {
     /** As {@link AppTenure#awaitVerdict}. */
     void awaitVerdict(HeldApp app, Runnable stored) {
         boolean isUnwritten = unwritten.stream()
-                .filter(one -> one.ends != null || one.edit instanceof DefinitionEdit.Served)
+                .filter(one -> one.ends != null
+                        || one.edit instanceof DefinitionEdit.Served
+                        || one.edit instanceof DefinitionEdit.FoldersStay)
                 .anyMatch(one -> one.edit.app().id().equals(app.app().id()) && holds(one));
         if (isUnwritten && isHeld(app)) {
             ownership.context().after(PIN_POLL, () -> awaitVerdict(app, stored));
         } else {
             stored.run();
         }
+    }
+
+    /** As {@link AppTenure#keepFolders}. The edit is dropped if a verdict makes it needless, so that is awaited too. */
+    void keepFolders(HeldApp app, Definition run, Consumer<Boolean> isStored) {
+        if (isHeld(app)) {
+            note(new DefinitionEdit.FoldersStay(app.app(), run.version(), run.folders()));
+        }
+        awaitVerdict(app, () -> isStored.accept(isHeld(app)));
     }
 
     void served(AppRef app, Definition run) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param imageFolders the folders that its image, and those of the versions before it, declare as a {@code VOLUME}
  * @param foldersUnread whether its image was named by its digest, and no box has looked into it yet
  * @param foldersAreProvisional whether it was set, and its fallback is to run without the folders that it brings (rule 30)
+ * @param keptFolders those that a later version brought, whose writes there may have been seen. Only a change of {@code volume} drops them.
  */
 public record Definition(
         long version,
@@ -35,16 +36,18 @@ public record Definition(
         @Nullable String digest,
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> imageFolders,
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersUnread,
-        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersAreProvisional) {
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) boolean foldersAreProvisional,
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> keptFolders) {
     public static final Definition NONE = new Definition(0, new TreeMap<>());
 
     public Definition {
         keys = Collections.unmodifiableSortedMap(new TreeMap<>(keys));
         imageFolders = List.copyOf(imageFolders);
+        keptFolders = List.copyOf(keptFolders);
     }
 
     public Definition(long version, SortedMap<String, String> keys, @Nullable String digest) {
-        this(version, keys, digest, List.of(), false, false);
+        this(version, keys, digest, List.of(), false, false, List.of());
     }
 
     public Definition(long version, SortedMap<String, String> keys) {
@@ -63,7 +66,8 @@ public record Definition(
                 image == null ? digest : digestIn(image),
                 imageFolders,
                 foldersUnread,
-                foldersAreProvisional);
+                foldersAreProvisional,
+                changes.containsKey(VolumeKeys.FOLDERS) ? List.of() : keptFolders);
     }
 
     private static @Nullable String digestIn(String image) {
@@ -72,20 +76,31 @@ public record Definition(
     }
 
     public Definition pinnedTo(@Nullable String imageDigest) {
-        return new Definition(version, keys, imageDigest, imageFolders, foldersUnread, foldersAreProvisional);
+        return new Definition(
+                version, keys, imageDigest, imageFolders, foldersUnread, foldersAreProvisional, keptFolders);
     }
 
     /** It gets its image's folders before its first start. */
     public Definition withFoldersUnread() {
-        return new Definition(version, keys, digest, imageFolders, takesFoldersFromImage(), foldersAreProvisional);
+        return new Definition(
+                version, keys, digest, imageFolders, takesFoldersFromImage(), foldersAreProvisional, keptFolders);
     }
 
     public Definition withFoldersProvisional(boolean areProvisional) {
-        return new Definition(version, keys, digest, imageFolders, foldersUnread, areProvisional);
+        return new Definition(version, keys, digest, imageFolders, foldersUnread, areProvisional, keptFolders);
     }
 
     Definition withImageFolders(List<String> folders) {
-        return new Definition(version, keys, digest, folders, foldersUnread, foldersAreProvisional);
+        return new Definition(version, keys, digest, folders, foldersUnread, foldersAreProvisional, keptFolders);
+    }
+
+    /** With those folders too, and the same keys. */
+    Definition inheriting(List<String> more) {
+        List<String> lacking = more.stream()
+                .filter(folder -> !FolderPaths.isWithin(folder, folders()))
+                .toList();
+        return new Definition(
+                version, keys, digest, imageFolders, foldersUnread, foldersAreProvisional, union(keptFolders, lacking));
     }
 
     /** Whether a box must look into its image, and store what it finds, before the version may start. */
@@ -97,14 +112,17 @@ public record Definition(
     public Definition declaring(List<String> ofImage) {
         return !takesFoldersFromImage()
                 ? this
-                : new Definition(version, keys, digest, union(imageFolders, ofImage), false, foldersAreProvisional);
+                : new Definition(
+                        version, keys, digest, union(imageFolders, ofImage), false, foldersAreProvisional, keptFolders);
     }
 
     /** That earlier version, as the one after this. It has the folders of both, and this one's quota and lazy files. */
     Definition backTo(long next, Definition earlier) {
         var back = new TreeMap<>(Maps.filterKeys(earlier.keys, key -> !VolumeKeys.has(key)));
         back.putAll(Maps.filterKeys(keys, VolumeKeys::has));
-        return new Definition(next, back, earlier.digest, imageFolders, false, false).keeping(earlier.folders());
+        return new Definition(next, back, earlier.digest, imageFolders, false, false, keptFolders)
+                .inheriting(earlier.keptFolders)
+                .keeping(earlier.folders());
     }
 
     /** With those folders too, whatever its keys say. */
@@ -138,14 +156,16 @@ public record Definition(
     public boolean runsAs(Definition other) {
         return keys.equals(other.keys)
                 && Objects.equals(digest, other.digest)
-                && imageFolders.equals(other.imageFolders);
+                && imageFolders.equals(other.imageFolders)
+                && keptFolders.equals(other.keptFolders);
     }
 
     /** Whether a run of one is a run of the other: they differ at most in where and when the app runs. */
     public boolean startsAs(Definition other) {
         return runKeys().equals(other.runKeys())
                 && Objects.equals(digest, other.digest)
-                && imageFolders.equals(other.imageFolders);
+                && imageFolders.equals(other.imageFolders)
+                && keptFolders.equals(other.keptFolders);
     }
 
     /**
@@ -157,7 +177,7 @@ public record Definition(
         placed.putAll(Maps.filterKeys(other.keys, DefinitionKeys::holdsAtOnce));
         placed.putAll(
                 Maps.filterKeys((other.volumeBytes() > volumeBytes() ? other : this).keys, VolumeKeys.SIZE::equals));
-        var own = new Definition(version, placed, digest, imageFolders, false, foldersAreProvisional);
+        var own = new Definition(version, placed, digest, imageFolders, false, foldersAreProvisional, keptFolders);
         return other.foldersAreProvisional ? own : own.keeping(other.folders());
     }
 
@@ -252,18 +272,19 @@ public record Definition(
 
     /** The folders that follow the app. None lies within another. */
     public List<String> folders() {
-        return takesFoldersFromImage() ? imageFolders : FolderPaths.outermost(namedFolders());
+        return takesFoldersFromImage() && keptFolders.isEmpty() ? imageFolders : FolderPaths.outermost(namedFolders());
     }
 
     /** As {@link #folders}, with those that its keys name within another. */
     public List<String> namedFolders() {
-        return key(VolumeKeys.FOLDERS)
+        List<String> own = key(VolumeKeys.FOLDERS)
                 .map(named -> named.equals(VolumeKeys.OFF)
                         ? List.<String>of()
                         : VolumeKeys.split(named).stream()
                                 .map(FolderPaths::clean)
                                 .toList())
                 .orElse(imageFolders);
+        return Stream.concat(own.stream(), keptFolders.stream()).toList();
     }
 
     /** False if its keys say which folders it has. */

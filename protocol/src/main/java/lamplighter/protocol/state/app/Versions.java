@@ -153,9 +153,12 @@ public record Versions(
     public Definition changedBy(long version, Map<String, String> changes) {
         Definition next = current.with(version, changes).withFoldersProvisional(false);
         boolean hasFailed = failure != null && current.foldersAreProvisional();
-        return hasFailed && earlier != null && changes.containsKey("image")
-                ? next.withImageFolders(earlier.imageFolders())
-                : next;
+        if (status != Status.UNTRIED || earlier == null) {
+            return next;
+        } else if (hasFailed && changes.containsKey("image")) {
+            next = next.withImageFolders(earlier.imageFolders());
+        }
+        return changes.containsKey(VolumeKeys.FOLDERS) ? next : next.inheriting(earlier.keptFolders());
     }
 
     /** Whether to set those changes may bring folders, and the last version that served has run with none but its own. */
@@ -296,15 +299,35 @@ public record Versions(
                 : this;
     }
 
+    /** Something is about to leave a run of that version, which has not served. So whatever runs in its place has its folders (rule 30). */
+    public Versions foldersStay(long version, List<String> folders) {
+        boolean mayFallBack = status == Status.UNTRIED && earlier != null && earlier.version() < version;
+        return withDefinitions(
+                current.version() < version ? current.inheriting(folders) : current,
+                mayFallBack && earlier != null ? earlier.inheriting(folders) : earlier);
+    }
+
     /**
      * Gives that digest to the versions of that image which have none. Those were stored by 0.6.1, or for an app that was created while
-     * it had no box. Versions that name no image get the folders of the box's.
+     * it had no box. Versions that name no image get the folders of the box's. A version that was set inherits what its fallback gets.
      */
     public Versions pinned(Definition found) {
+        Definition wanted = withDigestOf(found, current);
+        if (earlier == null) {
+            return withDefinitions(wanted, null);
+        }
+        Definition before = withDigestOf(found, earlier);
+        boolean inherits = status == Status.UNTRIED
+                && wanted.takesFoldersFromImage()
+                && !before.imageFolders().equals(earlier.imageFolders());
+        return withDefinitions(inherits ? wanted.keeping(before.imageFolders()) : wanted, before);
+    }
+
+    private Versions withDefinitions(Definition wanted, @Nullable Definition before) {
         return new Versions(
                 status,
-                withDigestOf(found, current),
-                earlier == null ? null : withDigestOf(found, earlier),
+                wanted,
+                before,
                 deploying,
                 log,
                 changed,

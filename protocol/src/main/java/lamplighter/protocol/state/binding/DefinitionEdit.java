@@ -3,6 +3,7 @@ package lamplighter.protocol.state.binding;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.time.StoreTime;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(DefinitionEdit.BeginDeploy.class),
     @JsonSubTypes.Type(DefinitionEdit.EndDeploy.class),
     @JsonSubTypes.Type(DefinitionEdit.Served.class),
+    @JsonSubTypes.Type(DefinitionEdit.FoldersStay.class),
     @JsonSubTypes.Type(DefinitionEdit.Showed.class),
     @JsonSubTypes.Type(DefinitionEdit.VolumeMade.class),
     @JsonSubTypes.Type(DefinitionEdit.VolumeSaved.class),
@@ -42,6 +44,7 @@ public sealed interface DefinitionEdit {
             case BeginDeploy begin -> before.beginDeploy(begin.next());
             case EndDeploy end -> before.endDeploy(end.ending(), end.cause());
             case Served served -> before.served(served.definition());
+            case FoldersStay stay -> before.foldersStay(stay.version(), stay.folders());
             case Showed(AppRef _, long version, Symptoms.Kind kind, StoreTime at) ->
                 before.mayRun() ? before.showing(Symptoms.adding(before.symptoms(), version, kind, at)) : before;
             case VolumeMade made -> before.volumeMade(made.volume());
@@ -70,6 +73,8 @@ public sealed interface DefinitionEdit {
     }
 
     record Served(AppRef app, Definition definition) implements DefinitionEdit {}
+
+    record FoldersStay(AppRef app, long version, @Format5 List<String> folders) implements DefinitionEdit {}
 
     record Showed(AppRef app, long version, @Format4 Symptoms.Kind kind, StoreTime at) implements DefinitionEdit {}
 
