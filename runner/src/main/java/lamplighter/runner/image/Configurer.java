@@ -41,15 +41,8 @@ record Configurer(Tool tool, Manifest.Config config, Layers layers) {
             for (String volume : config.volumes()) {
                 root.makeFolder(FolderPaths.clean(volume), user);
             }
-            List<String> ledOut = new FolderPlaces(mounted).ledOut(config.volumes());
-            if (!ledOut.isEmpty()) {
-                Files.write(
-                        bundle.resolve(Image.LINKED_FILE),
-                        Json.encode(ledOut.stream()
-                                .distinct()
-                                .limit(FolderPaths.MOST + 1)
-                                .toList()));
-            }
+            Files.write(
+                    bundle.resolve(Image.LINKED_FILE), Json.encode(new FolderPlaces(mounted).ledOut(config.volumes())));
             return true;
         });
     }

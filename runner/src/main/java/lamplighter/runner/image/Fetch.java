@@ -106,7 +106,7 @@ final class Fetch {
                     missing.stream().mapToLong(index -> layer(index).size()).sum();
             checkSize(missingBytes);
             checkShare(missingBytes);
-            source.checkPolicy(manifest, outer);
+            source.checkPolicy(digest, manifest, outer);
             needRoom();
             List<Integer> unproven = IntStream.range(0, keys.length())
                     .filter(index -> keys.get(index) == null || !source.origin().hasShown(folderOf(index)))

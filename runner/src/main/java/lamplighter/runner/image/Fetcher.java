@@ -79,16 +79,34 @@ final class Fetcher {
         return new Images.Found(digest, manifest.config().volumes());
     }
 
+    /** Asks no registry. An image that came under another tag counts only if the policy demands nothing of this one. */
+    Optional<Image> holdIfHere(ImageRef ref, String digest) throws IOException {
+        Origin origin = Origin.of(ref);
+        Optional<Image> here = store.holdOrAdopt(digest, origin);
+        boolean isAllowed = false;
+        try {
+            isAllowed = here.isPresent()
+                    && (!(ref instanceof ImageRef.Registry registry)
+                            || store.wasAllowed(digest, origin)
+                            || registries.acceptsAnything(registry.name(), registry.version(), digest));
+            return isAllowed ? here : Optional.empty();
+        } finally {
+            if (here.isPresent() && !isAllowed) {
+                store.release(digest);
+            }
+        }
+    }
+
     /** Holds it. A fetch from the same reference that is under way is awaited, and its failure shared. */
     Image obtain(String reference, ImageRef ref, String digest, Urgency urgency, Tool.Watch outer) throws IOException {
-        Optional<Image> here = store.holdOrAdopt(digest, Origin.of(ref));
+        Optional<Image> here = holdIfHere(ref, digest);
         if (here.isPresent()) {
             return here.get();
         }
         return open(ref, urgency, FETCH_PATIENCE, (source, own, work) -> {
             Predicate<IOException> failsAll = failure -> !(failure instanceof Waiters.Gone);
             return turns.take(digest + " of " + ref, urgency, outer, failsAll, watch -> {
-                Optional<Image> come = store.hold(digest, source.origin());
+                Optional<Image> come = holdIfHere(ref, digest);
                 if (come.isPresent()) {
                     return come.get();
                 }

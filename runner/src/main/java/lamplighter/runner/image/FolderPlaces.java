@@ -34,7 +34,7 @@ public final class FolderPlaces {
                 }
             }
         }
-        return found;
+        return found.stream().distinct().limit(FolderPaths.MOST + 1).toList();
     }
 
     /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Json;
+import lamplighter.protocol.state.app.FolderPaths;
 import lamplighter.runner.linux.StopSignal;
 import lamplighter.runner.tools.IdRange;
 
@@ -34,7 +35,7 @@ public record Image(
     /** Holds the image's own HOME, if it sets one, since umoci puts the user's in its place. */
     static final String HOME_FILE = "home";
 
-    /** Lists what {@link FolderPlaces#ledOut} has found, if anything. */
+    /** Lists what {@link FolderPlaces#ledOut} has found. An image that 0.7.0 unpacked has no such file. */
     static final String LINKED_FILE = "linked";
 
     private static final int MOST_CONFIG_BYTES = 256 * 1024;
@@ -49,6 +50,19 @@ public record Image(
         var files = new Layers(root, List.of(Path.of(".")));
         var user = new User(0, 0, List.of());
         return new Image(files, List.of(), List.of(), "/", user, OptionalInt.empty(), StopSignal.TERM, List.of());
+    }
+
+    /** For an image without its {@link #LINKED_FILE}. Only one with nested folders is mounted for this. Blocks. */
+    Image withFoldersLedOut() throws IOException {
+        if (FolderPaths.outermost(volumes).size() == volumes.size()) {
+            return this;
+        }
+        List<String> ledOut = files.read(root -> new FolderPlaces(root).ledOut(volumes));
+        List<String> all = Stream.concat(ledOut.stream(), volumes.stream())
+                .sorted()
+                .filter(ImageRoot::canBeKept)
+                .toList();
+        return new Image(files, command, environment, folder, user, port, stopSignal, all);
     }
 
     /** Reads what umoci made of the image's configuration, with the user's name looked up. */

@@ -47,5 +47,10 @@ public sealed interface ImageRef {
     /** @param digest SHA-256 in hexadecimal, which counts before the tag */
     record Registry(String name, String tag, Optional<String> digest) implements ImageRef {
         private static final int LONGEST = 512;
+
+        /** What follows the name: {@code @sha256:DIGEST}, or else {@code :TAG}. */
+        String version() {
+            return digest.map(hex -> "@sha256:" + hex).orElse(":" + tag);
+        }
     }
 }

@@ -106,13 +106,19 @@ final class ImageStore {
         return holdIf(digest, folder -> (Origin.isUnknown(folder) && adopt(digest, origin)) || origin.hasShown(folder));
     }
 
+    /** Whether the policy has allowed that origin's reference to run the image, which is held. Blocks. */
+    boolean wasAllowed(String digest, Origin origin) {
+        Path folder = images.folderOf(digest);
+        return origin.wasAllowed(folder) || Origin.isUnknown(folder); // A full disk may have taken no record.
+    }
+
     private boolean adopt(String digest, Origin origin) {
         synchronized (changing) {
             if (!Origin.isUnknown(images.folderOf(digest))) {
                 return false;
             }
             try {
-                origin.recordIn(images.folderOf(digest));
+                origin.recordAllowedIn(images.folderOf(digest));
                 for (String key : keysOf(digest)) {
                     origin.recordIn(layers.folderOf(key));
                 }
@@ -130,7 +136,8 @@ final class ImageStore {
             Path folder = images.folderOf(digest);
             var topFirst = new ArrayList<>(List.of(disk.folder().relativize(folder.resolve(OWN_FILES))));
             topFirst.addAll(stack(keysOf(digest)).topFirst());
-            return Image.ofBundle(folder, new Layers(disk.folder(), topFirst));
+            Image image = Image.ofBundle(folder, new Layers(disk.folder(), topFirst));
+            return Files.exists(folder.resolve(Image.LINKED_FILE)) ? image : image.withFoldersLedOut();
         } catch (IOException | RuntimeException e) {
             release(digest);
             throw e;
@@ -166,13 +173,13 @@ final class ImageStore {
     /** The caller holds the layers. The image is then held. Blocks. */
     Image add(String digest, Origin origin, Path made, List<String> keys) throws IOException {
         Files.write(made.resolve(LIST), keys);
-        origin.recordIn(made); // Or it could pass for one of an earlier release.
+        origin.recordAllowedIn(made); // Or it could pass for one of an earlier release.
         synchronized (changing) {
             // Before the image can be held, which may be at once.
             if (!Files.exists(images.folderOf(digest))) {
                 list(digest, keys);
             } else {
-                origin.recordIn(images.folderOf(digest));
+                origin.recordAllowedIn(images.folderOf(digest));
             }
             images.add(digest, made, Size.NONE);
         }

@@ -164,7 +164,7 @@ public final class Images {
                 ref,
                 pinned == null
                         ? null
-                        : store.holdOrAdopt(pinned, Origin.of(ref))
+                        : fetcher.holdIfHere(ref, pinned)
                                 .map(image -> held(image, pinned))
                                 .orElse(null));
     }

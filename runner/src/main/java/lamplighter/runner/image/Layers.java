@@ -72,15 +72,27 @@ public record Layers(Path folder, List<Path> topFirst) {
      * @param work an empty folder on the same disk
      */
     <T> T change(Path upper, Path work, Use<T> use) throws IOException {
+        return mounted(List.of(upper, work), use);
+    }
+
+    /** It writes nothing to the disk. */
+    <T> T read(Use<T> use) throws IOException {
+        return mounted(List.of(), use);
+    }
+
+    /** @param writable the upper and the working folder, or none */
+    private <T> T mounted(List<Path> writable, Use<T> use) throws IOException {
         var task = new FutureTask<>(() -> {
             UNSHARE.call(CLONE_FS | CLONE_NEWNS);
             MOUNT.call("", "/", "", MS_REC_SLAVE, "");
             MOUNT.call("layers", SCRATCH, "tmpfs", NO_SETUID_DEVICES_OR_PROGRAMS, "mode=700");
             try {
                 Path root = Files.createDirectory(SCRATCH.resolve("root"));
-                Files.createSymbolicLink(SCRATCH.resolve("upper"), upper);
-                Files.createSymbolicLink(SCRATCH.resolve("work"), work);
-                mount(root, SCRATCH, NO_SETUID_DEVICES_OR_PROGRAMS, FOR_A_CHANGE);
+                if (!writable.isEmpty()) {
+                    Files.createSymbolicLink(SCRATCH.resolve("upper"), writable.getFirst());
+                    Files.createSymbolicLink(SCRATCH.resolve("work"), writable.getLast());
+                }
+                mount(root, SCRATCH, NO_SETUID_DEVICES_OR_PROGRAMS, writable.isEmpty() ? "" : FOR_A_CHANGE);
                 return use.of(root);
             } finally {
                 // The namespace may last, since the JDK's threads that wait for programs may have begun in it.

@@ -18,21 +18,25 @@ import lamplighter.runner.registry.Registries;
  *
  * @param server once it has sent a layer, its word is taken on which of its repositories have that layer
  * @param repository what a registry grants or refuses
+ * @param version the tag or digest that it names, by which the machine's policy may allow one image and forbid the same under another tag
  */
-record Origin(String server, String repository) {
+record Origin(String server, String repository, String version) {
     private static final String MARK = "shown-by-";
 
     static Origin of(ImageRef ref) {
         return switch (ref) {
             case ImageRef.Registry registry ->
-                new Origin(DefinitionKeys.sourceOf(registry.name()), Registries.fullName(registry.name()));
+                new Origin(
+                        DefinitionKeys.sourceOf(registry.name()),
+                        Registries.fullName(registry.name()),
+                        registry.version());
             case ImageRef.Layout layout -> ofFolder(layout.folder());
             case ImageRef.Folder(Path root) -> ofFolder(root);
         };
     }
 
     private static Origin ofFolder(Path folder) {
-        return new Origin(folder.toString(), folder.toString());
+        return new Origin(folder.toString(), folder.toString(), "");
     }
 
     /** As with all that 0.7.0 and earlier releases unpacked. */
@@ -53,6 +57,16 @@ record Origin(String server, String repository) {
         for (String name : List.of("repository " + repository, "server " + server)) {
             Files.write(mark(folder, name), new byte[0]);
         }
+    }
+
+    boolean wasAllowed(Path image) {
+        return Files.exists(mark(image, "reference " + repository + version));
+    }
+
+    /** Records this origin, and that the policy has allowed its reference. */
+    void recordAllowedIn(Path image) throws IOException {
+        Files.write(mark(image, "reference " + repository + version), new byte[0]);
+        recordIn(image);
     }
 
     private static Path mark(Path folder, String name) {

@@ -84,8 +84,10 @@ record RegistrySource(
     }
 
     @Override
-    public void checkPolicy(Manifest manifest, Tool.Watch watch) throws IOException {
+    public void checkPolicy(String pinned, Manifest manifest, Tool.Watch watch) throws IOException {
         repository.checkPolicy(
+                ref.version(),
+                pinned,
                 manifest.digest(),
                 manifest.layers().stream().map(Manifest.Part::digest).toList(),
                 watch);

@@ -27,6 +27,6 @@ interface Source {
     /** The layer's file is of no more use: it is unpacked, or wrong. */
     default void forget(Manifest.Part layer) throws IOException {}
 
-    /** Fails if the machine may not run the image. */
-    default void checkPolicy(Manifest manifest, Tool.Watch watch) throws IOException {}
+    /** Fails if the machine may not run the image by this reference, which is pinned to that digest. */
+    default void checkPolicy(String pinned, Manifest manifest, Tool.Watch watch) throws IOException {}
 }

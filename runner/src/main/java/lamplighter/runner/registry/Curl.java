@@ -3,6 +3,7 @@ package lamplighter.runner.registry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,7 +108,7 @@ record Curl(Tool tool, SettingsFiles files, Path work) {
         String output = new String(tool.runWhateverItsStatus(COMMAND, input.toString(), MOST_TIME, watch), UTF_8);
         Reply reply = Reply.parse(output);
         if (reply.exit() == CANNOT_WRITE) {
-            throw new IOException("curl could not write: no space left on device");
+            throw new FileSystemException(null, null, "curl could not write: no space left on device");
         }
         return reply;
     }

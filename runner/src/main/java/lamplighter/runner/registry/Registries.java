@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import lamplighter.runner.tools.Tool;
 
@@ -38,6 +39,16 @@ public final class Registries {
      */
     public Repository open(String name, Tool tool, Path work, Duration patience) throws IOException {
         return new Repository(this, Scopes.fullName(name), new Curl(tool, files, work), patience);
+    }
+
+    /**
+     * Whether the machine's policy demands nothing of that reference. It asks no registry. Blocks.
+     *
+     * @param version and {@code pinned} as for {@link Repository#checkPolicy}
+     */
+    public boolean acceptsAnything(String name, String version, String pinned) throws IOException {
+        return Requirements.of(files, Scopes.fullName(name), version, List.of(pinned))
+                .acceptAnything();
     }
 
     /** @param name of an image, with no tag or digest. All the spellings of one repository give the same. */

@@ -1,6 +1,9 @@
 package lamplighter.runner.registry;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +37,22 @@ final class RegistriesConf {
                         .toList();
             }
         }
+    }
+
+    /** The text of a file that has one entry, and no mirror. */
+    static String withOnly(String prefix, String location, List<String> helpers) {
+        return """
+                credential-helpers = [%s]
+                [[registry]]
+                prefix = %s
+                location = %s
+                """.formatted(
+                helpers.stream().map(RegistriesConf::quoted).collect(joining(", ")), quoted(prefix), quoted(location));
+    }
+
+    /** TOML reads a string of JSON. */
+    private static String quoted(String text) {
+        return TextNode.valueOf(text).toString();
     }
 
     List<String> helpers() {

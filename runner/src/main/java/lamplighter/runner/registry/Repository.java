@@ -1,5 +1,7 @@
 package lamplighter.runner.registry;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets the parts of one image, from its mirrors or else its registry. The caller checks their digests. Every call blocks, and several may run at once.
  *
- * <p>A request is made again if its connection was cut, or if the registry asks for time. Any other failure is final, so that the app can be
- * tried on a box that has its image.
+ * <p>A request is made again if its connection was cut, or if the registry asks for time. After any other failure the next endpoint is
+ * asked. That of the last is final, so that the app can be tried on a box that has its image.
  */
 public final class Repository {
     private static final String MANIFEST_TYPES = String.join(
@@ -87,12 +89,62 @@ public final class Repository {
         }
     }
 
-    /** Fails unless the machine's policy on signatures allows that manifest, which has those layers. */
-    public void checkPolicy(String digest, List<String> layers, Tool.Watch watch) throws IOException {
-        new SignaturePolicy(known.files, curl.tool()).check(name, digest, layers, curl.work(), watch);
+    /**
+     * Fails unless the machine's policy on signatures allows the reference to run that manifest, which has those layers.
+     *
+     * @param version {@code :TAG} or {@code @sha256:DIGEST}, as the reference has it
+     * @param pinned the digest that the reference stands for: the manifest's own, or that of an index which lists it
+     */
+    public void checkPolicy(String version, String pinned, String digest, List<String> layers, Tool.Watch outer)
+            throws IOException {
+        Requirements requirements = Requirements.of(known.files, name, version, List.of(pinned, digest));
+        if (requirements.acceptAnything()) {
+            return;
+        }
+        var policy = new SignaturePolicy(requirements, name, digest, layers, conf.helpers());
+        var watch = new CallersWatch(outer);
+        List<Endpoint> left = conf.endpoints(name, true);
+        IOException refusal = null;
+        while (true) {
+            Endpoint endpoint;
+            try {
+                endpoint = firstThatAnswers(left, digest, watch);
+            } catch (IOException e) {
+                watch.throwUnlessOfEndpoint(e);
+                throw requireNonNullElse(refusal, e);
+            }
+            try {
+                policy.checkAt(endpoint, curl.tool(), curl.work(), watch);
+                return;
+            } catch (IOException e) {
+                watch.throwUnlessOfEndpoint(e);
+                refusal = e;
+            }
+            // A mirror may lack the signatures, so the endpoints after it are still asked.
+            left = left.subList(left.indexOf(endpoint) + 1, left.size());
+            if (left.isEmpty()) {
+                throw refusal;
+            }
+        }
     }
 
-    private void get(List<Endpoint> endpoints, String path, Transfer transfer, Tool.Watch watch) throws IOException {
+    /** The manifest may have come with an earlier lookup, so it may be that no endpoint has been asked yet. */
+    private Endpoint firstThatAnswers(List<Endpoint> endpoints, String digest, Tool.Watch watch) throws IOException {
+        Endpoint good = lastGood;
+        if (good != null && endpoints.contains(good)) {
+            return good;
+        }
+        if (good == null && endpoints.size() == 1) {
+            return endpoints.getFirst();
+        }
+        Path file = Files.createTempFile(curl.work(), "", ".json");
+        return get(endpoints, "manifests/sha256:" + digest, Transfer.ofDocument(file, patience), watch);
+    }
+
+    /** Returns the endpoint that answered. */
+    private Endpoint get(List<Endpoint> endpoints, String path, Transfer transfer, Tool.Watch outer)
+            throws IOException {
+        var watch = new CallersWatch(outer);
         var left = new ArrayList<>(endpoints);
         left.sort(Comparator.comparing(endpoint -> !endpoint.equals(lastGood)));
         while (true) {
@@ -101,10 +153,11 @@ public final class Repository {
                 try {
                     getFrom(endpoint, path, transfer, watch);
                     lastGood = endpoint;
-                    return;
+                    return endpoint;
                 } catch (Later later) {
                     soonest = soonest == null || later.pause.compareTo(soonest.pause) < 0 ? later : soonest;
-                } catch (Refusal | Unresponsive failure) {
+                } catch (IOException failure) {
+                    watch.throwUnlessOfEndpoint(failure);
                     left.remove(endpoint);
                     if (left.isEmpty()) {
                         throw failure;

@@ -1,6 +1,7 @@
 package lamplighter.runner.image;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
 import java.io.BufferedReader;
@@ -22,6 +23,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class FakeRegistry implements AutoCloseable {
     final List<Request> requests = new CopyOnWriteArrayList<>();
     volatile Handler handler = Request::serve;
+
+    /** Of every manifest, in Base64. */
+    volatile List<String> signatures = List.of();
 
     private final ServerSocket listener = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
     private final Path layout;
@@ -53,7 +57,9 @@ final class FakeRegistry implements AutoCloseable {
                     name.contains(":") ? Layouts.hexOf(name) : Layouts.digestOf(new ImageRef.Layout(layout, name));
             byte[] all = Files.readAllBytes(layout.resolve("blobs/sha256").resolve(digest));
             String range = "Content-Range: bytes %d-%d/%d".formatted(start, all.length - 1, all.length);
-            head(start == 0 ? 200 : 206, all.length - start, start == 0 ? new String[0] : new String[] {range});
+            String type = "Content-Type: application/"
+                    + (path.contains("/manifests/") ? "vnd.oci.image.manifest.v1+json" : "octet-stream");
+            head(start == 0 ? 200 : 206, all.length - start, start == 0 ? type : range);
             out.write(all, start, isHead ? 0 : Math.min(most, all.length - start));
         }
 
@@ -121,7 +127,13 @@ final class FakeRegistry implements AutoCloseable {
             var request = new Request(first == 'H', path, headers, body.toString(), layout, client.getOutputStream());
             requests.add(request);
             if (path.equals("/v2/")) {
-                request.reply(200, "{}");
+                request.reply(200, "{}", "X-Registry-Supports-Signatures: 1");
+            } else if (path.startsWith("/extensions/")) {
+                request.reply(
+                        200,
+                        signatures.stream()
+                                .map("{\"schemaVersion\": 2, \"type\": \"atomic\", \"content\": \"%s\"}"::formatted)
+                                .collect(joining(",", "{\"signatures\": [", "]}")));
             } else {
                 handler.handle(request);
             }

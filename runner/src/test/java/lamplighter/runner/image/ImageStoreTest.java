@@ -179,6 +179,17 @@ class ImageStoreTest {
         }
     }
 
+    @Test
+    void andKeepsANestedFolderThatALinkLeadsOut() throws IOException {
+        var ref = shop.build("old", "empty", "mkdir app data; ln -s /data app/data" + ALL);
+        shop.sh("umoci config --image layout:old --config.volume /app --config.volume /app/data");
+        fetchAndRelease(ref, WANTED);
+        shop.sh("rm disk/images/*/*/shown-by-* disk/images/sha256/*/linked");
+        restart();
+
+        assertThat(obtain(fetcher, ref, WANTED).volumes()).containsExactly("/app", "/app/data", "/data");
+    }
+
     static final class Gap extends AssertionError {
         private static final long serialVersionUID = 1;
     }
