@@ -452,6 +452,27 @@ class RouterIT {
         connect(stranger, DATABASE, MILLIS);
     }
 
+    /** Such a guard finds no closed link. It copies the table of its release if one stands, and then turns forwarding on. */
+    @Test
+    void aGuardOfTheLastReleaseThatStartsBesideABoxMakesNoRouter() throws IOException {
+        var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);
+        Container shop = container(router());
+
+        sh("""
+                nft list table ip lamplighter-forwarding | sed s/lamplighter-/lamplighter999-/ | nft -f -
+                echo 1 >/proc/sys/net/ipv4/ip_forward
+                """);
+        await().atMost(PATIENCE).until(() -> !sh("nft list tables").contains("lamplighter-barrier"));
+        sh("nft delete table ip lamplighter999-forwarding"); // That guard ends.
+
+        connect(shop, DATABASE, MILLIS);
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+        routers.removeFirst().close();
+        assertThatThrownBy(() -> connect(stranger, DATABASE, SILENCE_MILLIS))
+                .isInstanceOf(SocketTimeoutException.class);
+    }
+
     @Test
     void linksThatForwardedBeforeStillDo() throws IOException {
         var stranger = new Container(neighbour("lan", "203.0.113.1", "203.0.113.2"), null);

@@ -1,6 +1,7 @@
 package lamplighter.runner.network;
 
 import static java.util.stream.Collectors.joining;
+import static lamplighter.runner.network.Forwarding.OLD_BARRIER;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.Counters;
 import lamplighter.runner.linux.Nftables;
@@ -19,6 +21,9 @@ import lamplighter.runner.linux.Nftables;
  *
  * <p>{@code net.ipv4.ip_forward} stays off. So if Docker or an operator turns it on later, that is seen, and the table is removed.
  * Otherwise the last box that ends turns the links off again, so no flush of the firewall can leave a router behind.
+ *
+ * <p>A guard of 0.7.0 turns {@code ip_forward} on too, and finds no closed link to make its own table for. But it keeps a table of that
+ * name if one stands. So the barrier comes with such a table, which stays if a guard has taken it over, or if no box saw who turned the setting on.
  */
 final class Barrier {
     private static final Path LINKS = Path.of("/proc/sys/net/ipv4/conf");
@@ -28,6 +33,9 @@ final class Barrier {
 
     /** It stands when every guard has been killed. A flush removes it, so each guard owns a copy too. */
     private static final String LASTING = "table ip lamplighter-barrier";
+
+    /** Each guard that keeps the {@linkplain Forwarding#OLD_BARRIER table of 0.7.0} owns a copy by such a name. */
+    private static final Pattern OLD_COPY = Pattern.compile("table ip " + Subnet.LINK_PREFIX + "[0-9]+-forwarding");
 
     private final Nftables nftables;
     private final String own;
@@ -51,12 +59,24 @@ final class Barrier {
         if (!chain.equals(raised) || stands(nftables) == chain.isEmpty()) {
             nftables.run((raised.isEmpty() ? "" : "delete " + own + "\n")
                     + (chain.isEmpty() ? "" : own + " { flags owner\n" + chain + "}\n")
-                    + replacement(chain));
+                    + replacement(LASTING, chain)
+                    + (chain.isEmpty() ? removalOfOldTable() : replacement(OLD_BARRIER, oldChain(links))));
             raised = chain;
         }
         if (!chain.isEmpty()) {
             change(links, 0, BY_A_BOX);
         }
+    }
+
+    boolean isRaised() {
+        return !raised.isEmpty();
+    }
+
+    /** A guard of 0.7.0 makes its copy before it turns {@code ip_forward} on. */
+    private String removalOfOldTable() throws IOException {
+        return isRaised() && nftables.run("list tables ip").lines().noneMatch(OLD_COPY.asMatchPredicate())
+                ? replacement(OLD_BARRIER, "")
+                : "";
     }
 
     /** Puts the machine back as it was, unless a box still runs. */
@@ -72,10 +92,10 @@ final class Barrier {
             change(links(), BY_A_BOX, 0);
         }
         if (stands(nftables)) {
-            nftables.run(replacement(""));
+            nftables.run(replacement(LASTING, "") + (machineForwards() ? "" : replacement(OLD_BARRIER, "")));
         }
         if (!Leftovers.taken(nftables).isEmpty() && !machineForwards()) { // A box has started meanwhile.
-            nftables.run(replacement(chain(links())));
+            nftables.run(replacement(LASTING, chain(links())) + replacement(OLD_BARRIER, oldChain(links())));
             change(links(), 0, BY_A_BOX);
         }
     }
@@ -84,15 +104,13 @@ final class Barrier {
         return nftables.run("list tables ip").lines().anyMatch(LASTING::equals);
     }
 
-    private static String replacement(String chain) {
-        return LASTING + "\ndelete " + LASTING + "\n" + (chain.isEmpty() ? "" : LASTING + " {\n" + chain + "}\n");
+    private static String replacement(String table, String chain) {
+        return table + "\ndelete " + table + "\n" + (chain.isEmpty() ? "" : table + " {\n" + chain + "}\n");
     }
 
     /** The frames within one bridge can pass this hook too, and need no forwarding. */
     private static String chain(Map<String, Long> links) {
-        List<String> names = links.keySet().stream()
-                .filter(name -> !name.matches("default|" + Subnet.LINK_PREFIX + "[0-9]+|.*[\"*\\\\].*"))
-                .toList();
+        List<String> names = namesOf(links);
         return """
                 chain forward {
                   type filter hook forward priority filter; policy drop;
@@ -105,6 +123,24 @@ final class Barrier {
                         Subnet.LINK_PREFIX,
                         set(names.stream().filter(name -> isSetByOthers(links.getOrDefault(name, 0L))), "\"%s\""),
                         set(names.stream(), "\"%1$s\" . \"%1$s\""));
+    }
+
+    /** What 0.7.0 would make. It drops nothing that the barrier lets through. */
+    private static String oldChain(Map<String, Long> links) {
+        return """
+                chain forward {
+                  type filter hook forward priority filter
+                  meta iifkind "bridge" meta oifkind "bridge" accept
+                  iifname { %1$s } oifname { %1$s } drop
+                }
+                """.formatted(set(
+                namesOf(links).stream().filter(name -> !isSetByOthers(links.getOrDefault(name, 0L))), "\"%s\""));
+    }
+
+    private static List<String> namesOf(Map<String, Long> links) {
+        return links.keySet().stream()
+                .filter(name -> !name.matches("default|" + Subnet.LINK_PREFIX + "[0-9]+|.*[\"*\\\\].*"))
+                .toList();
     }
 
     private static boolean isSetByOthers(long setting) {

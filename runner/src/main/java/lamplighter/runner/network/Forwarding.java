@@ -21,7 +21,7 @@ final class Forwarding {
             Pattern.compile("(?m)^-A FORWARD (-[io]) " + Subnet.LINK_PREFIX + "([0-9]{1,4}) -j ACCEPT$");
 
     /** 0.7.0 left this table where it turned {@code ip_forward} on. It stays until a reboot, since others may now rely on that setting. */
-    private static final String OLD_BARRIER = "table ip lamplighter-forwarding";
+    static final String OLD_BARRIER = "table ip lamplighter-forwarding";
 
     private final Nftables nftables;
     private final Barrier barrier;
@@ -41,6 +41,9 @@ final class Forwarding {
 
     void keepOn() throws IOException {
         barrier.keepUp();
+        if (barrier.isRaised()) {
+            return; // The barrier keeps a table of that name itself.
+        }
         if (nftables.run("list tables ip").lines().anyMatch(OLD_BARRIER::equals)) {
             copyOldBarrier();
         } else if (oldBarrier != null) {

@@ -43,42 +43,45 @@ final class Leftovers {
         return true;
     }
 
+    /** One session does it all. libnftables aborts the process if its descriptor is above 1023, and the redials take every lower one. */
     static void clear(Redials redials) throws IOException {
-        try {
-            clearSubnets(redials);
-        } finally {
-            try (var nftables = new Nftables()) {
+        try (var nftables = new Nftables()) {
+            Set<Subnet> dead = new HashSet<>();
+            try {
+                clearSubnets(dead, nftables, redials);
+            } finally {
+                for (Subnet subnet : dead) {
+                    nftables.run("delete table netdev " + subnet.name());
+                }
                 Barrier.removeIfUnused(nftables);
             }
         }
     }
 
-    private static void clearSubnets(Redials redials) throws IOException {
-        try (var nftables = new Nftables()) {
-            Set<Subnet> named = new HashSet<>();
-            Forwarding.rules().forEach(rule -> named.add(rule.subnet()));
-            var _ = Flows.from(address -> {
-                Subnet.around(address).ifPresent(named::add);
-                return false;
-            });
-            named.removeAll(taken(nftables));
-            Set<Subnet> dead = new HashSet<>();
-            for (Subnet subnet : named) {
-                if (take(subnet, nftables)) {
-                    dead.add(subnet);
-                }
+    /** @param dead gets those that the session takes */
+    private static void clearSubnets(Set<Subnet> dead, Nftables nftables, Redials redials) throws IOException {
+        Set<Subnet> named = new HashSet<>();
+        Forwarding.rules().forEach(rule -> named.add(rule.subnet()));
+        var _ = Flows.from(address -> {
+            Subnet.around(address).ifPresent(named::add);
+            return false;
+        });
+        named.removeAll(taken(nftables));
+        for (Subnet subnet : named) {
+            if (take(subnet, nftables)) {
+                dead.add(subnet);
             }
-            if (dead.isEmpty()) {
-                return;
-            }
-            // Both are read again, now that nobody else can change them.
-            List<Flows.Flow> flows = Flows.from(
-                    address -> Subnet.around(address).filter(dead::contains).isPresent());
-            Flows.end(flows, Set.of(), redials);
-            for (Forwarding.Rule rule : Forwarding.rules()) {
-                if (dead.contains(rule.subnet())) {
-                    Forwarding.remove(rule);
-                }
+        }
+        if (dead.isEmpty()) {
+            return;
+        }
+        // Both are read again, now that nobody else can change them.
+        List<Flows.Flow> flows = Flows.from(
+                address -> Subnet.around(address).filter(dead::contains).isPresent());
+        Flows.end(flows, Set.of(), redials);
+        for (Forwarding.Rule rule : Forwarding.rules()) {
+            if (dead.contains(rule.subnet())) {
+                Forwarding.remove(rule);
             }
         }
     }
