@@ -14,6 +14,7 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.beat.VolumeUse;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A living box gives up no write (rule 28). */
 class LastSaveTest {
@@ -184,6 +185,20 @@ class LastSaveTest {
         files.end(Keeper.Cause.FAILED);
         box.pass(2);
         assertThat(box.apps.usage().volumes().lost()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = JobTest.Gap.class)
+    void aChangeJustBeforeTheKeepersDeathIsCalledALossToo() {
+        wake(shop);
+
+        cannotSave().end(Keeper.Cause.FAILED);
+        box.pass(2);
+
+        VolumeUse told = box.apps.usage().volumes();
+        if (told == null || told.lost().isEmpty()) {
+            throw new JobTest.Gap();
+        }
     }
 
     @Test

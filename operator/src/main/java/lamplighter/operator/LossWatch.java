@@ -9,8 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.beat.VolumeUse.Loss;
+import lamplighter.protocol.state.roster.Owner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class LossWatch {
     private LossWatch() {}
 
+    /** For a command that has no session. It watches the slot's present owner. */
+    public static <T> CompletableFuture<T> overSlot(
+            Context context, int slot, String app, Supplier<CompletableFuture<T>> command) {
+        return Session.once(context, session -> session.slots().find(slot)).thenCompose(stored -> {
+            List<String> boxes = stored.map(found -> found.binding().owner()).map(Owner::box).stream()
+                    .toList();
+            return over(() -> Session.once(context, session -> read(session, boxes)), app::equals, command);
+        });
+    }
+
     /** @param box null if the app has no owner */
     public static <T> CompletableFuture<T> over(
             Session session, @Nullable String box, String app, Supplier<CompletableFuture<T>> command) {
@@ -28,9 +40,16 @@ public final class LossWatch {
 
     public static <T> CompletableFuture<T> over(
             Session session, Collection<String> boxes, Predicate<String> apps, Supplier<CompletableFuture<T>> command) {
-        return read(session, boxes)
+        return over(() -> read(session, boxes), apps, command);
+    }
+
+    private static <T> CompletableFuture<T> over(
+            Supplier<CompletableFuture<List<Loss>>> losses,
+            Predicate<String> apps,
+            Supplier<CompletableFuture<T>> command) {
+        return losses.get()
                 .thenCompose(before -> command.get()
-                        .thenCompose(result -> read(session, boxes).thenApply(after -> {
+                        .thenCompose(result -> losses.get().thenApply(after -> {
                             after.removeIf(loss -> before.contains(loss) || !apps.test(loss.app()));
                             if (!after.isEmpty()) {
                                 throw OperatorException.conflict("that is done, but "

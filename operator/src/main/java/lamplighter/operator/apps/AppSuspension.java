@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.FormatCheck;
+import lamplighter.operator.LossWatch;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.operator.hosts.AppRegistry;
@@ -81,16 +82,12 @@ final class AppSuspension {
         Object[] command = {suspends ? "apps suspend" : "apps resume", name};
         return registry.readFor(command).thenCompose(read -> {
             FormatCheck.require(read.roster(), Format.V4, suspends ? "suspending an app" : "resuming an app");
-            return new AppSuspension(
-                            context,
-                            changes,
-                            registry,
-                            AppDefinitions.toChange(name, read).ref(),
-                            suspends,
-                            command)
-                    .runFrom(read)
+            AppRow row = AppDefinitions.toChange(name, read);
+            var change = new AppSuspension(context, changes, registry, row.ref(), suspends, command);
+            Supplier<CompletableFuture<AppDefinitions.Defined>> whole = () -> change.runFrom(read)
                     .thenCompose(defined ->
                             registry.noteMade(defined.app().id(), command).thenApply(_ -> defined));
+            return suspends ? LossWatch.overSlot(context, row.slot(), name, whole) : whole.get();
         });
     }
 

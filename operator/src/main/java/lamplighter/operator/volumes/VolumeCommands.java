@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import lamplighter.operator.LossWatch;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
@@ -18,6 +20,7 @@ import lamplighter.protocol.kernel.RequestId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.protocol.state.roster.Owner;
 import lamplighter.volume.Retention;
 
 /**
@@ -38,7 +41,7 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
     public CompletableFuture<String> restore(String snapshot) {
         return change(
                 Retention.UNDO,
-                (app, _, volume, id) -> new Heads(app.session(), volume)
+                (app, found, volume, id) -> new Heads(app.session(), volume)
                         .read()
                         .thenApply(Heads::viewOf)
                         .thenCompose(view -> {
@@ -48,7 +51,8 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                                         "%s has no snapshot %s; 'lamplighter volumes show %s' lists them"
                                                 .formatted(name, Names.quote(snapshot), name));
                             }
-                            return app.edit(volume, edit).thenApply(_ -> id);
+                            return watched(
+                                    app, found, () -> app.edit(volume, edit).thenApply(_ -> id));
                         }),
                 "volumes restore",
                 name,
@@ -71,7 +75,7 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                             }
                             taken.add(upload.apply(definition));
                             return Replacing.stage(app, found, volume, taken.getFirst(), id)
-                                    .thenCompose(Replacing::finish)
+                                    .thenCompose(staged -> watched(app, found, staged::finish))
                                     .thenCompose(undo -> undo.map(CompletableFuture::completedFuture)
                                             .orElseGet(() ->
                                                     taken.getFirst().digest().thenApply(NO_SNAPSHOT::concat)));
@@ -92,6 +96,13 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
             }
             return result;
         });
+    }
+
+    /** A replacement stops the app first, and the undo snapshot lacks what that stop has lost. */
+    private <T> CompletableFuture<T> watched(
+            AppAtHand app, AppAtHand.Found found, Supplier<CompletableFuture<T>> replacement) {
+        Owner owner = found.binding().owner();
+        return LossWatch.over(app.session(), owner == null ? null : owner.box(), name, replacement);
     }
 
     private interface Change {

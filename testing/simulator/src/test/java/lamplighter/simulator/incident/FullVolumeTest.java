@@ -6,19 +6,14 @@ import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.DefinitionCommand;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullVolumeTest extends Incident {
     @Test
     void statusNamesItOnABoxThatHasNeverOpenedItUntilItHasRoomAgain() {
-        build(3, 1, 1, Settings.DEFAULT, Set.of());
-        fleet.keepVolumes();
-        fleet.open();
-        runFor(30);
-        owner().agent().keeper().measures(1L << 30);
-        complete(fleet.operator()
-                .change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("volume", "/data"))));
-        runFor(600);
+        fillAndLetItSleep();
 
         complete(fleet.operator().drain(owner().name()));
         runFor(10);
@@ -28,5 +23,33 @@ class FullVolumeTest extends Incident {
         post();
         runFor(10);
         assertThat(status().volumes().nearlyFull()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/full-closed-volume-leaves-status.md", withExceptions = Gap.class)
+    void statusStillNamesItAfterAChangeThatLeavesItsQuota() {
+        fillAndLetItSleep();
+        complete(fleet.operator().drain(owner().name()));
+        runFor(10);
+        assertThat(status().volumes().examples()).containsExactly(SHOP);
+
+        complete(fleet.operator()
+                .change(new DefinitionCommand(DefinitionCommand.Verb.SET, SHOP, Map.of("idle-timeout", "1m"))));
+        runFor(10);
+
+        if (status().volumes().examples().isEmpty()) {
+            throw new Gap("status names a full volume");
+        }
+    }
+
+    private void fillAndLetItSleep() {
+        build(3, 1, 1, Settings.DEFAULT, Set.of());
+        fleet.keepVolumes();
+        fleet.open();
+        runFor(30);
+        owner().agent().keeper().measures(1L << 30);
+        complete(fleet.operator()
+                .change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("volume", "/data"))));
+        runFor(600);
     }
 }

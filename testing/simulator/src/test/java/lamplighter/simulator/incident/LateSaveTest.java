@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import lamplighter.operator.apps.AppDefinitions;
+import lamplighter.operator.apps.Sealer;
+import lamplighter.operator.hosts.HostChanges;
+import lamplighter.operator.volumes.VolumeCommands;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
@@ -14,12 +19,15 @@ import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.RunFiles;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app shares its slot, and has a write that its box cannot save. */
 class LateSaveTest extends Incident {
     private static final String NEIGHBOUR = SimulatedFleet.hostname(1);
+    private static final String UNREPORTED = "journal/bugs/loss-of-writes-goes-unreported.md";
 
     private BoxMachine box;
 
@@ -33,6 +41,10 @@ class LateSaveTest extends Incident {
                 .change(new DefinitionCommand(
                         DefinitionCommand.Verb.DEPLOY, SHOP, Map.of("volume", "/data", RunFiles.WRITES, "asked"))));
         assertThat(post()).isInstanceOf(Answer.Served.class);
+        writeWhatCannotBeSaved();
+    }
+
+    private void writeWhatCannotBeSaved() {
         box = owner();
         box.uplink().delayRequests("put volumes/", seconds(60), seconds(50));
         var _ = send(true);
@@ -76,6 +88,66 @@ class LateSaveTest extends Incident {
     @Test
     void soDoesAMove() {
         failsOnceTheKeeperDies(fleet.operator().moveApp(SHOP, null));
+    }
+
+    @Test
+    void soDoesASuspension() {
+        failsOnceTheKeeperDies(fleet.operator()
+                .run(
+                        "apps suspend",
+                        context -> new AppDefinitions(context, new HostChanges(context), Sealer.NONE).suspend(SHOP)));
+    }
+
+    @Test
+    void soDoesARestore() {
+        runFor(120);
+        var snapshot = new CompletableFuture<String>();
+        complete(onVolume("snapshot", commands -> commands.snapshot().thenAccept(snapshot::complete)));
+        writeWhatCannotBeSaved();
+        runFor(21); // The request has given up, and its write is still unsaved.
+
+        failsOnceTheKeeperDies(onVolume("restore", commands -> commands.restore(snapshot.join())));
+    }
+
+    @Test
+    @ExpectedToFail(value = UNREPORTED, withExceptions = Gap.class)
+    void soDoesAnEviction() {
+        Command evict = fleet.operator().evict(box.name());
+        runUntil(evict::isOver);
+
+        if (evict.succeeded()) {
+            throw new Gap("an eviction that loses a write fails");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = UNREPORTED, withExceptions = Gap.class)
+    void statusShowsALossAfterItsBoxHasExited() {
+        statusShowsALossAfter(() -> box.terminate(() -> {}));
+    }
+
+    @Test
+    @ExpectedToFail(value = UNREPORTED, withExceptions = Gap.class)
+    void statusShowsALossAfterItsBoxWasUpgraded() {
+        statusShowsALossAfter(() -> box.agent().upgrade());
+    }
+
+    private void statusShowsALossAfter(Runnable event) {
+        failsOnceTheKeeperDies(fleet.operator().restartApp(SHOP));
+
+        event.run();
+        runFor(120);
+
+        if (status().volumes().lost().isEmpty()) {
+            throw new Gap("status shows a loss for an hour");
+        }
+    }
+
+    private Command onVolume(String verb, Function<VolumeCommands, CompletableFuture<?>> command) {
+        return fleet.operator()
+                .run(
+                        "volumes " + verb,
+                        context -> command.apply(new VolumeCommands(context, new HostChanges(context), SHOP)));
     }
 
     private void failsOnceTheKeeperDies(Command command) {
