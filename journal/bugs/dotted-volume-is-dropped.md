@@ -10,6 +10,6 @@
 
 **Also considered.** Fetching the whole image when its tag is looked up. `apps create` would then wait for the layers, and could run out of time.
 
-**Cost.** One more write of the app's record, before the first start of a version with nested folders. An image that 0.7.0 unpacked has no list of such links until the box fetches it again.
+**Cost.** One more write of the app's record, before the first start of a version with nested folders. An image that 0.7.0 unpacked [is looked at when it is held](old-image-loses-a-linked-folder.md).
 
 **Test.** `VolumeKeysTest.dotsInAnImagesFolderAreCleanedAway`, `FolderPlacesTest` and `VolumeFoldersIT.aFolderThatALinkLeadsOutOfAnotherIsKept`.

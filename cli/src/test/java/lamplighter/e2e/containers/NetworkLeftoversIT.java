@@ -17,9 +17,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a box that dies leaves in its machine's network. */
 class NetworkLeftoversIT {
-    /** The guard's descriptor of the namespace that has the uplink. */
+    /** The guard's descriptor of the namespace that has the uplink. Others may close while they are listed. */
     private static final String FIND_ROUTER = """
-            for file in $(find /proc/$1/fd -lname 'net:*'); do
+            for file in $(find /proc/$1/fd -lname 'net:*' 2>/dev/null); do
               if nsenter --net=$file ip link show uplink >/dev/null 2>&1; then echo $file; exit; fi
             done
             exit 1

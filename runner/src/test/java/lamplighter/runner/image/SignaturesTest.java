@@ -120,12 +120,12 @@ class SignaturesTest {
 
     @Test
     void theSignatureIsCheckedAtTheMirrorWhileTheRegistryIsDown() throws IOException {
-        mirror.signatures = signatures(registry.host() + "/shop:dev");
-        rule(registry.host(), signed(""));
-        useMirror();
-        registry.close();
+        String host = "0.0.0.0:1"; // It leads to this machine, but is not on loopback, and so needs TLS.
+        mirror.signatures = signatures(host + "/shop:dev");
+        rule(host, signed(""));
+        useMirrorOf(host);
 
-        obtain(fetcher, registry.ref("shop", "dev"), WANTED);
+        obtain(fetcher, ImageRef.parse(host + "/shop:dev"), WANTED);
     }
 
     /** skopeo would wait for one that hangs. The lookup leaves the fetch nothing else to ask for before the check. */
@@ -133,7 +133,7 @@ class SignaturesTest {
     void skopeoIsNotSentToAMirrorThatFails() throws IOException {
         registry.signatures = signatures(registry.host() + "/shop:dev");
         rule(registry.host(), signed(""));
-        useMirror();
+        useMirrorOf(registry.host());
         mirror.handler = request -> request.reply(503, "");
         fetcher.lookUp(registry.ref("shop", "dev"));
 
@@ -147,14 +147,14 @@ class SignaturesTest {
     void theRegistryHasTheSignatureThatItsMirrorLacks() throws IOException {
         registry.signatures = signatures(registry.host() + "/shop:dev");
         rule(registry.host(), signed(""));
-        useMirror();
+        useMirrorOf(registry.host());
 
         obtain(fetcher, registry.ref("shop", "dev"), WANTED);
     }
 
     @Test
     void aMirrorWhoseLoginIsBrokenIsPassedOver() throws IOException {
-        useMirror();
+        useMirrorOf(registry.host());
         mirror.handler = request -> request.reply(
                 request.path().startsWith("/login") ? 200 : 401,
                 "<html>Down for maintenance</html>",
@@ -168,7 +168,7 @@ class SignaturesTest {
                 .hasMessageContaining(words);
     }
 
-    private void useMirror() throws IOException {
+    private void useMirrorOf(String host) throws IOException {
         Files.writeString(
                 Files.createDirectory(shop.settings.resolve("registries.conf.d"))
                         .resolve("mirror.conf"),
@@ -177,7 +177,7 @@ class SignaturesTest {
                 location = "%s"
                 [[registry.mirror]]
                 location = "%s/cache"
-                """.formatted(registry.host(), mirror.host()));
+                """.formatted(host, mirror.host()));
     }
 
     private void rule(String scope, String requirements) throws IOException {
