@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -159,6 +160,29 @@ public record Daemon(String name, Process process, String listen, String admin, 
     /** Sends a signal, such as {@code STOP}, to this process alone. */
     public void signal(String signal) {
         signal(signal, List.of(process.toHandle()));
+        if (signal.equals("STOP")) {
+            // Its threads stop only once the one that takes the signal has had a core.
+            await().pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(2))
+                    .atMost(Cluster.PATIENCE)
+                    .until(this::hasBegunToStop);
+        }
+    }
+
+    private boolean hasBegunToStop() {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid(), "task"))) {
+            return !process.isAlive() || threads.anyMatch(Daemon::isStopped);
+        } catch (IOException | UncheckedIOException _) {
+            return true; // It has ended.
+        }
+    }
+
+    private static boolean isStopped(Path thread) {
+        try {
+            return Files.readString(thread.resolve("status")).contains("State:\tT");
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** It leaves out those that have ended, whose ids may by now be another test's. */

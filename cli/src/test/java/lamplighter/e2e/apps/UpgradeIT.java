@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -31,6 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class UpgradeIT {
     private static final String APP = "committer.test";
+
+    /** A box calls an upgrade off unless it fits well within its lease. On a short one, a busy machine decides that. */
+    private static final Duration LEASE = Duration.ofSeconds(20);
+
     private static final int CLOSE_FRAME = 0x88;
     private static final String STALL_DISPATCHER = """
             import contextlib, ctypes, pathlib, sys, time
@@ -55,7 +60,7 @@ class UpgradeIT {
     void start() throws IOException {
         probe = new Probe(dir);
         cluster = Cluster.start(dir);
-        cluster.ok("cluster", "set", "lease=4s", "rebalance=off");
+        cluster.ok("cluster", "set", "lease=" + LEASE.toSeconds() + "s", "rebalance=off");
         cluster.ok("hosts", "add", APP);
         edge = cluster.edge("e");
     }
@@ -79,8 +84,9 @@ class UpgradeIT {
                             Installed.upgrade(box);
                             Installed.upgrade(edge);
                         }
-                        // Only the first has connections left. The edges linger for longer than the lease that the
-                        // first box last had.
+                        // The streams must outlast the lease that the first box last had.
+                        Uninterruptibles.sleepUninterruptibly(LEASE);
+                        // Only the first has connections left.
                         Probe.awaitGone(Installed.successors(box).subList(0, 2));
                         Probe.awaitGone(Installed.successors(edge).subList(0, 2));
                     });
@@ -184,8 +190,6 @@ class UpgradeIT {
 
     @Test
     void aBoxKeepsTheKeysThatTheRosterSaysItHas() {
-        // Only the keys may stand in the way. On a short lease, a busy machine gives the box other reasons to refuse.
-        cluster.ok("cluster", "set", "lease=20s");
         String keys = dir.resolve("secret.key").toString();
         cluster.ok("secrets", "keygen", keys);
         Daemon box = cluster.box("a", "--secret-key-file", keys);

@@ -2,13 +2,16 @@ package lamplighter.operator.volumes;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.volume.Ending;
+import lamplighter.volume.Snapshot;
 import lamplighter.volume.Staging;
+import lamplighter.volume.View;
 
 /**
  * Puts an upload in the place of an app's volume, whole or not at all. The app runs on during the upload. A volume that is lost cannot be
@@ -33,9 +36,32 @@ public final class Replacing {
         return new Heads(app.session(), present).readWhole().thenCompose(read -> {
             boolean isLost = read instanceof Ending.StateLost;
             AppVolume target = isLost ? app.newVolume(found) : present;
-            Staging staging = new Heads(app.session(), target).store().stage(isLost ? null : Heads.viewOf(read));
-            return upload.stage(staging, undo).thenApply(edit -> new Replacing(app, present, target, edit));
+            View view = isLost ? null : Heads.viewOf(read);
+            Staging staging = new Heads(app.session(), target).store().stage(view);
+            Optional<String> made = Stream.ofNullable(view)
+                    .flatMap(head -> head.snapshots().stream())
+                    .map(Snapshot::id)
+                    .filter(id -> id.startsWith(undo))
+                    .findAny();
+            return upload.stage(staging, undo)
+                    .thenCompose(edit -> made.isEmpty() || made.get().equals(edit.snapshot())
+                            ? CompletableFuture.completedFuture(edit)
+                            : staging.abandon().thenApply(_ -> asMade(edit, made.get(), undo)))
+                    .thenApply(edit -> new Replacing(app, present, target, edit));
         });
+    }
+
+    /** A first call has made its edit, and did not live to store its result. Its snapshot names its archive, unless 0.7.0 took it. */
+    private static VolumeEdit asMade(VolumeEdit repeat, String snapshot, String undo) {
+        if (!snapshot.equals(undo)) {
+            throw anotherArchive();
+        }
+        return new VolumeEdit(snapshot, null, repeat.staged());
+    }
+
+    static OperatorException anotherArchive() {
+        return OperatorException.conflict(
+                "that request id was used for another archive, so nothing was changed; give each change its own");
     }
 
     /** Completes with the snapshot of the version that was replaced, unless that was lost. */

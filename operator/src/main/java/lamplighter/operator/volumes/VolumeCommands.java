@@ -29,6 +29,7 @@ import lamplighter.volume.Retention;
  */
 public record VolumeCommands(Context context, HostChanges changes, String name) {
     private static final String NO_SNAPSHOT = "-";
+    private static final int ID_LENGTH = 12;
 
     public CompletableFuture<String> snapshot() {
         return change(
@@ -87,12 +88,13 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                 .thenApply(undo -> Optional.of(undo).filter(_ -> !undo.startsWith(NO_SNAPSHOT)));
     }
 
-    /** An archive is known only once it has been read, so its digest ends the stored result, and is no part of the request's. */
+    /** An archive is known only once it has been read, so its digest ends the stored result, and is no part of the request's. A result of 0.7.0 has none. */
     private static CompletableFuture<String> checkRepeat(Upload upload, String result) {
         return upload.digest().thenApply(digest -> {
-            if (!result.endsWith(digest)) {
-                throw OperatorException.conflict(
-                        "that request id was used for another archive, so nothing was changed; give each change its own");
+            boolean namesNone = result.equals(NO_SNAPSHOT)
+                    || result.length() == Retention.UNDO.id("").length() + ID_LENGTH;
+            if (!namesNone && !result.endsWith(digest)) {
+                throw Replacing.anotherArchive();
             }
             return result;
         });
@@ -124,8 +126,8 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                         check(session, found);
                         return AppConditions.fix(context, found.row(), "", command)
                                 .thenCompose(_ -> app.volumeOr(found, app.newVolume(found)))
-                                .thenCompose(
-                                        volume -> change.make(app, found, volume, kind.id(unique.substring(0, 12))))
+                                .thenCompose(volume ->
+                                        change.make(app, found, volume, kind.id(unique.substring(0, ID_LENGTH))))
                                 .exceptionallyCompose(failure -> unlessDeleted(app, failure));
                     });
                 }),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.status.AppReport;
+import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Sender;
@@ -29,6 +31,8 @@ import lamplighter.volume.Snapshot;
 import lamplighter.volume.Staging;
 import lamplighter.volume.VolumeId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EditsTest extends WithVolumes {
     @Test
@@ -261,6 +265,32 @@ class EditsTest extends WithVolumes {
                 .hasMessageContaining("another archive");
         assertThat(world.await(commands(caller, SHOP).replace(_ -> archiveOf("monday"))))
                 .isEqualTo(undo);
+        assertThat(text(SHOP)).isEqualTo("monday");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesTheRepeatOfAnImportThatWasKilledAfterItsEdit(boolean firstHadNoDigest) {
+        var once = new Sender(() -> true, () -> Duration.ZERO, new Conditions(List.of(), "once"));
+        TestWorld.Machine killed = world.machine("killed");
+        Upload first = firstHadNoDigest ? archiveOf("monday")::into : archiveOf("monday");
+        int before = snapshots(SHOP).size();
+        String key = new VolumeId(volumeOf(SHOP).id()).headKey();
+        byte[] head = world.body(key);
+        var _ = commands(killed.context().sentBy(once), SHOP).replace(_ -> first);
+        world.runUntil(() -> !Arrays.equals(world.body(key), head));
+        killed.kill();
+        VolumeCommands caller = commands(cluster.context.sentBy(once), SHOP);
+
+        if (!firstHadNoDigest) {
+            assertThatThrownBy(() -> world.await(caller.replace(_ -> archiveOf("tuesday"))))
+                    .hasMessageContaining("another archive");
+        }
+        for (int repeats = 0; repeats < 2; repeats++) {
+            world.await(caller.replace(_ -> archiveOf("monday")));
+        }
+
+        assertThat(snapshots(SHOP)).hasSize(before + 1);
         assertThat(text(SHOP)).isEqualTo("monday");
     }
 
