@@ -69,7 +69,7 @@ final class App {
         demand = new Demand(this, footprint, traffic);
         volume = new HeldVolume(box.volumes, tenure, traffic, this::volumeEnded);
         outcomes = new Outcomes(this, host);
-        nextImage = new NextImage(tenure.app(), versions, host);
+        nextImage = new NextImage(tenure, versions, host);
         habits = box.habitsOf(Definition.NONE);
     }
 

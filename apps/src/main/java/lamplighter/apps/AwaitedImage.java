@@ -36,6 +36,7 @@ final class AwaitedImage {
     private Definition pinned;
     private Optional<String> objection = Optional.empty();
     private State state = State.AT_HAND;
+    private Runnable callOff = () -> {};
 
     AwaitedImage(AppTenure tenure, NextVersion versions, AppHost host, NextImage ahead, Runnable changed) {
         Preparer preparer = host.preparer();
@@ -91,7 +92,14 @@ final class AwaitedImage {
         if (known.isPresent()) {
             traffic.execute(() -> fetched.accept(known));
         } else {
-            requireNonNull(images).fetch(tenure.app(), version, urgency, this::resolved, fetched);
+            callOff = requireNonNull(images).begin(tenure.app(), version, urgency, this::resolved, fetched);
+        }
+    }
+
+    /** Nothing awaits it any more. The guard goes on for a moment, in case the app's next version has the same image. */
+    void drop() {
+        if (state == State.FETCHING) {
+            callOff.run();
         }
     }
 

@@ -42,7 +42,7 @@ final class Deployment {
         } else if (preparer == null || next.image().isEmpty()) {
             changeOver();
         } else {
-            preparer.fetchForDeploy(tenure.app(), next, failure -> {
+            preparer.fetchForDeploy(tenure.app(), next, () -> !tenure.hasEnded(), failure -> {
                 if (failure.isPresent()) {
                     end(failure.map(DeployFailure::ofBox));
                 } else {

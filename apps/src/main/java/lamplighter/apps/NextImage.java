@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches an image that was set for an app's next run, so that the run which serves need not end before it is here (rule 19). */
 final class NextImage {
-    private final AppRef app;
+    private final AppTenure tenure;
     private final NextVersion versions;
     private final AppHost host;
     private final List<Runnable> waiting = new ArrayList<>();
@@ -20,8 +20,8 @@ final class NextImage {
 
     private record Failure(Definition version, String why) {}
 
-    NextImage(AppRef app, NextVersion versions, AppHost host) {
-        this.app = app;
+    NextImage(AppTenure tenure, NextVersion versions, AppHost host) {
+        this.tenure = tenure;
         this.versions = versions;
         this.host = host;
     }
@@ -30,13 +30,19 @@ final class NextImage {
         return fetching != null;
     }
 
-    /** One fetch at a time. If another image is set meanwhile, that follows. */
+    /** One fetch at a time. If another image is set meanwhile, that takes its place. */
     void fetch() {
         Preparer preparer = host.preparer();
-        if (fetching == null && preparer != null && versions.bringsAnotherImage()) {
+        if (fetching == null && preparer != null && !tenure.hasEnded() && versions.bringsAnotherImage()) {
             failed = null;
-            fetching = versions.settled();
-            preparer.fetchForDeploy(app, fetching, this::ended);
+            Definition version = versions.settled();
+            fetching = version;
+            preparer.fetchForDeploy(
+                    tenure.app(),
+                    version,
+                    () -> !tenure.hasEnded()
+                            && version.image().equals(versions.settled().image()),
+                    this::ended);
         }
     }
 
@@ -63,7 +69,7 @@ final class NextImage {
     private void ended(Optional<String> failure) {
         Definition version = requireNonNull(fetching);
         fetching = null;
-        failure.ifPresent(why -> host.events().notPrepared(app.name(), why));
+        failure.ifPresent(why -> host.events().notPrepared(tenure.app().name(), why));
         if (!version.startsAs(versions.settled())) {
             fetch();
         } else if (failure.isPresent() && !waiting.isEmpty()) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.agent.slots.ImageLookup;
 import lamplighter.protocol.agent.slots.Notice;
@@ -39,6 +41,7 @@ public final class Preparer {
     private static final int MOST_QUEUED = 512;
 
     private static final Duration QUICK_FAILURE = Duration.ofSeconds(5);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
     /** Fetches something that one app needs. */
     @FunctionalInterface
@@ -56,6 +59,17 @@ public final class Preparer {
                 Urgency urgency,
                 Consumer<ImageLookup.Found> resolved,
                 Consumer<Optional<String>> ended);
+
+        /** The same. Running what it returns calls the fetch off, which then ends with a failure unless it has ended already. */
+        default Runnable begin(
+                AppRef app,
+                Definition definition,
+                Urgency urgency,
+                Consumer<ImageLookup.Found> resolved,
+                Consumer<Optional<String>> ended) {
+            fetch(app, definition, urgency, resolved, ended);
+            return () -> {};
+        }
 
         /** Finds out, without asking a registry, whether a run would need no fetch. It may answer from within. */
         default void look(AppRef app, Definition definition, Consumer<Boolean> isAtHand) {
@@ -192,14 +206,17 @@ public final class Preparer {
         queued.remove(app);
     }
 
-    /** Goes before any preparation, since somebody waits for it. An image that is at hand needs no turn at its registry. */
-    void fetchForDeploy(AppRef app, Definition definition, Consumer<Optional<String>> ended) {
+    /** Goes before any preparation, since somebody waits for it. An image that is at hand needs no turn at its registry. It fails once it is not wanted. */
+    void fetchForDeploy(AppRef app, Definition definition, BooleanSupplier isWanted, Consumer<Optional<String>> ended) {
         Runnable fetch = () -> {
             fetching.add(definition.imageSource());
-            imageOnly.fetch(app, definition, Urgency.PLANNED, _ -> {}, failure -> {
+            var isOver = new AtomicBoolean();
+            Runnable callOff = imageOnly.begin(app, definition, Urgency.PLANNED, _ -> {}, failure -> {
+                isOver.set(true);
                 fetched(definition);
                 ended.accept(failure);
             });
+            watch(isOver::get, isWanted, callOff);
         };
         imageOnly.look(app, definition, isAtHand -> {
             if (isAtHand) {
@@ -210,6 +227,17 @@ public final class Preparer {
                 runQueued();
             }
         });
+    }
+
+    private void watch(BooleanSupplier isOver, BooleanSupplier isWanted, Runnable callOff) {
+        if (isOver.getAsBoolean()) {
+            return;
+        }
+        if (isWanted.getAsBoolean()) {
+            traffic.after(LOOK_EVERY, () -> watch(isOver, isWanted, callOff));
+        } else {
+            callOff.run();
+        }
     }
 
     boolean isIdle() {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -103,7 +104,7 @@ public final class StartQueue {
     /** Returns how long it was here. */
     Duration remove(App app) {
         queued.remove(app);
-        images.remove(app);
+        Optional.ofNullable(images.remove(app)).ifPresent(AwaitedImage::drop);
         return traffic.now().since(requireNonNull(queuedAt.remove(app)));
     }
 
@@ -158,9 +159,11 @@ public final class StartQueue {
 
     private void review() {
         List.copyOf(queued.keySet()).forEach(App::dropWhatIsNoReasonToRun);
-        // A fetch may outlast its visitors, and its failure must still be told.
+        // A fetch may outlast its visitors, and its failure must still be told. It does not outlast its app's stay on
+        // this box, or a suspension.
         queued.keySet().stream()
-                .filter(app -> !app.isWanted() && !isFetching(app))
+                .filter(app ->
+                        !app.isWanted() && (!isFetching(app) || app.tenure.hasEnded() || app.tenure.isSuspended()))
                 .toList()
                 .forEach(App::callOffStart);
         owedRoom.retainAll(queued.keySet());
@@ -185,6 +188,9 @@ public final class StartQueue {
         AwaitedImage known = images.get(app);
         AwaitedImage image = known != null && known.isOf(app.nextVersion()) ? known : app.awaitImage(this::tickAtOnce);
         images.put(app, image);
+        if (known != null && !known.equals(image)) {
+            known.drop();
+        }
         // The guard puts an orphan's fetch ahead of the others.
         if (image.state() != AwaitedImage.State.ABSENT
                 || !(isOrphan(app) || cores.mayFetch(app.nextVersion().imageSource(), 0))) {

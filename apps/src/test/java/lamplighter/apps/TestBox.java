@@ -75,6 +75,10 @@ final class TestBox implements Machine, Tenure, Gate {
     List<String> imageFolders = List.of();
 
     final Scheduler clock = world.machine("box");
+
+    /** The images of a hung registry whose fetches were called off. */
+    final List<String> calledOff = new ArrayList<>();
+
     final StartQueue starts = new StartQueue(this, clock);
     private final Map<String, TestApp> byName = new HashMap<>();
     private double idle = 1;
@@ -125,6 +129,22 @@ final class TestBox implements Machine, Tenure, Gate {
                 resolved.accept(new ImageLookup.Found("fetched", imageFolders));
             }
             fetching("image of ").run(app, definition, urgency, ended);
+        }
+
+        @Override
+        public Runnable begin(
+                AppRef app,
+                Definition definition,
+                Urgency urgency,
+                Consumer<ImageLookup.Found> resolved,
+                Consumer<Optional<String>> ended) {
+            fetch(app, definition, urgency, resolved, ended);
+            return () -> {
+                if (hangs(definition)) {
+                    calledOff.add(definition.image().orElseThrow());
+                    clock.execute(() -> ended.accept(Optional.of("killed")));
+                }
+            };
         }
 
         @Override
@@ -337,6 +357,7 @@ final class TestBox implements Machine, Tenure, Gate {
         int status = 200;
         boolean stuck;
         boolean hasEnded;
+        boolean isSuspended;
         boolean startThrows;
 
         /** For which each client takes its reply, once that has begun. */
@@ -408,6 +429,11 @@ final class TestBox implements Machine, Tenure, Gate {
         @Override
         public boolean hasEnded() {
             return hasEnded;
+        }
+
+        @Override
+        public boolean isSuspended() {
+            return isSuspended;
         }
 
         @Override

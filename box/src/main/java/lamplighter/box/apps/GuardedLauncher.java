@@ -377,7 +377,7 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
 
     /** As {@link GuardLink#prepare}. The step gets no port, generation or token. */
     public void prepare(AppRef app, Definition definition, Urgency urgency, Consumer<Optional<String>> ended) {
-        prepare(app, definition, urgency, false, _ -> {}, ended);
+        var _ = prepare(app, definition, urgency, false, _ -> {}, ended);
     }
 
     /** The same, without the program of {@code --app-prepare}. It opens no secret, so that a failure is the image's. */
@@ -388,7 +388,18 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             Urgency urgency,
             Consumer<ImageLookup.Found> resolved,
             Consumer<Optional<String>> ended) {
-        prepare(app, onlyImageOf(definition), urgency, true, resolved, ended);
+        var _ = begin(app, definition, urgency, resolved, ended);
+    }
+
+    @Override
+    public Runnable begin(
+            AppRef app,
+            Definition definition,
+            Urgency urgency,
+            Consumer<ImageLookup.Found> resolved,
+            Consumer<Optional<String>> ended) {
+        int run = prepare(app, onlyImageOf(definition), urgency, true, resolved, ended);
+        return () -> guard.kill(run);
     }
 
     @Override
@@ -428,7 +439,8 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         return new Definition(definition.version(), image, definition.digest());
     }
 
-    private void prepare(
+    /** Returns the id of its run. */
+    private int prepare(
             AppRef app,
             Definition definition,
             Urgency urgency,
@@ -436,10 +448,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
             Consumer<ImageLookup.Found> resolved,
             Consumer<Optional<String>> ended) {
         try {
-            guard.prepare(
-                    newRun(app, specOf(app, definition), 0, Map.of()).withUrgency(urgency), imageOnly, resolved, ended);
+            Run run = newRun(app, specOf(app, definition), 0, Map.of()).withUrgency(urgency);
+            guard.prepare(run, imageOnly, resolved, ended);
+            return run.id();
         } catch (SecretKeys.Unopened e) {
-            guard.refuse(
+            return guard.refuse(
                     RunListener.ofPreparation(resolved, ended), Ending.unavailable(requireNonNull(e.getMessage())));
         }
     }
