@@ -113,7 +113,9 @@ final class SlotApps {
             held.add(request);
             scheduler.after(RoutedRequest.HELD_AT_A_BOX, () -> {
                 if (held.contains(request)) {
-                    request.turnAway(Refusal.MOVING);
+                    // An edge waits for a move however long it takes, and nothing bounds a last save.
+                    boolean awaitsSave = late.containsKey(request.tenure()) || isHeldUpByItsVolume(usage.app);
+                    request.turnAway(awaitsSave && request.mayGoBack() ? Refusal.BUCKET_AWAY : Refusal.MOVING);
                 }
             });
             request.whenEnded(() -> held.remove(request));

@@ -133,7 +133,8 @@ final class Visitors {
             if (!isRunWaking() && (app.isEnding() ? tenure.isStuckSaving(SLOW_BUCKET) : tenure.isSaving())) {
                 awaitsCommitSince = awaitsCommitSince == null ? traffic.now() : awaitsCommitSince;
                 request.turnAway(Refusal.BUCKET_AWAY);
-            } else if (awaitsState() && tenure.isStuckReading(SLOW_BUCKET)) {
+            } else if ((awaitsState() && tenure.isStuckReading(SLOW_BUCKET))
+                    || (app.isEnding() && app.volume.isStuck())) {
                 request.turnAway(Refusal.BUCKET_AWAY);
             } else if ((awaitsState() && !isPutOff()) || app.isEnding()) {
                 giveBackIfWaitIsLong(
