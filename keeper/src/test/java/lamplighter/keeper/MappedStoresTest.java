@@ -183,6 +183,31 @@ class MappedStoresTest extends WithMachine {
         assertThat(counters.written()).isGreaterThan(counters.saved());
     }
 
+    @Test
+    void theKernelKeepsOnlyAFewSecondsOfThem() throws IOException {
+        String device = machine.open("shop").mount().run("stat -c %Hd:%Ld .");
+
+        String most = Files.readString(Path.of("/sys/class/bdi", device, "max_bytes"));
+
+        // The kernel keeps it as a share of the machine's limit, which follows the free memory.
+        assertThat(Long.parseLong(most.strip())).isLessThan(64 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/file-lease-kills-a-mapped-app.md", withExceptions = AssertionError.class)
+    void aWriteLeaseOnTheFileDoesNoHarm() throws IOException {
+        TestVolume volume = machine.open("shop").mount();
+        volume.run("printf old >a");
+        startAndHold(
+                volume,
+                MAP + "import fcntl; signal.signal(signal.SIGIO, signal.SIG_IGN); "
+                        + "fcntl.fcntl(f, fcntl.F_SETLEASE, fcntl.F_WRLCK); m[:3] = b'new'");
+
+        volume.gate();
+
+        assertThat(heirSees()).isEqualTo("new");
+    }
+
     private static void startAndHold(TestVolume volume, String code) {
         Sandbox.Script app =
                 volume.start("python3 -uc \"import mmap, os, signal; " + code + "; print('done'); signal.pause()\"");

@@ -40,7 +40,9 @@ record Device(int requests, int root) {
         });
         Thread.ofPlatform().daemon().name("mount").start(task);
         try {
-            return new Device(device, task.get());
+            int root = task.get();
+            DirtyPages.limit(root);
+            return new Device(device, root);
         } catch (ExecutionException | InterruptedException e) {
             Descriptors.close(device);
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
