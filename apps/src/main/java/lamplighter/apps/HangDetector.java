@@ -62,7 +62,7 @@ final class HangDetector {
         latest = request;
         if (unanswered++ == 0) {
             silentSince = request.since();
-            excuse = excuses.get();
+            excuse = excuses.get().withFewSaves();
             if (nextLook == null && timeout.isPositive()) {
                 lookLater();
             }

@@ -33,6 +33,11 @@ public interface Keeper {
         /** It first writes mapped stores back, and is answered by {@link Listener#saved} even if there is nothing to save. */
         void save(long changes);
 
+        /** The same while only packets are held. The run may not be waiting for those, and the keeper judges that. */
+        default void saveForPackets(long changes) {
+            save(changes);
+        }
+
         /** While it is held, it may be opened, but nothing is saved and no edit is made. A hold must begin before the opening. */
         void setHeld(boolean isHeld);
 

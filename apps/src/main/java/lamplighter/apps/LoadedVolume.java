@@ -143,6 +143,11 @@ public final class LoadedVolume {
 
     private long wanted;
     private long asked;
+
+    /** The most that anything but a packet has wanted. */
+    private long wantedHere;
+
+    private boolean isAskedForPackets;
     private long askedWriteBack;
     private boolean awaitsTurn;
     private LocalTick askedAt = LocalTick.LONG_AGO;
@@ -370,6 +375,15 @@ public final class LoadedVolume {
     }
 
     private void want(long changes) {
+        wantedHere = Math.max(wantedHere, changes);
+        if (isAskedForPackets && !isSaved(changes) && !isSaved(asked)) {
+            isAskedForPackets = false;
+            kept.save(asked); // That save has had its turn. The keeper learns that the run waits for it now.
+        }
+        wantSave(changes);
+    }
+
+    private void wantSave(long changes) {
         isProvisional &= isSaved(changes) || end != null;
         if (!isSaved(changes) && (unsavedSince == null || !isAwaited())) {
             unsavedSince = traffic.now();
@@ -443,7 +457,12 @@ public final class LoadedVolume {
                 awaitsTurn = false;
                 asked = wanted;
                 askedAt = traffic.now();
-                kept.save(asked);
+                isAskedForPackets = isSaved(wantedHere) && !isSaved(asked);
+                if (isAskedForPackets) {
+                    kept.saveForPackets(asked);
+                } else {
+                    kept.save(asked);
+                }
             });
         }
     }
@@ -580,7 +599,7 @@ public final class LoadedVolume {
 
         @Override
         public void wanted(long changes) {
-            want(changes);
+            wantSave(changes);
         }
 
         @Override

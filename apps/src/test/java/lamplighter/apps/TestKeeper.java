@@ -75,6 +75,9 @@ final class TestKeeper implements Keeper {
         private int stores;
         Waits waits = Waits.NONE;
 
+        /** Whether the last order to save said that more than packets are held. */
+        boolean isAwaited;
+
         private Kept(String id, Listener listener) {
             this.id = id;
             this.listener = listener;
@@ -157,6 +160,7 @@ final class TestKeeper implements Keeper {
 
         @Override
         public void save(long changes) {
+            isAwaited = true;
             if (nextWriteBack > 0 && takesWriteBacks) {
                 written += stores;
                 stores = 0;
@@ -170,6 +174,17 @@ final class TestKeeper implements Keeper {
                     listener.saved(marks.merge(id, 1L, Long::sum));
                 });
             }
+        }
+
+        /** It holds a packet of the run. */
+        void holdPacket() {
+            listener.wanted(written);
+        }
+
+        @Override
+        public void saveForPackets(long changes) {
+            save(changes);
+            isAwaited = false;
         }
 
         @Override

@@ -1,7 +1,6 @@
 package lamplighter.apps;
 
 import static java.time.Duration.ofHours;
-import static java.time.Duration.ofMillis;
 import static lamplighter.apps.TestBox.definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +78,51 @@ class VolumeWaitTest {
         assertThat(box.runs.getFirst().isGone()).isTrue();
     }
 
+    @Test
+    void aHungRunWhoseOutputIsAlwaysHeldIsEndedWhateverItsQuota() {
+        db.definition = definition(1, "volume", "/data", "volume-size", "10GiB");
+        fallSilent();
+        holdOutput(100, 10);
+
+        assertThat(box.runs.getFirst().isGone()).isTrue();
+    }
+
+    @Test
+    void aRunThatIsSilentThroughAnOutageIsNotHung() {
+        fallSilent();
+        holdOutput(1, 1);
+        holdOutput(600, 0);
+
+        assertThat(box.runs.getFirst().isGone()).isFalse();
+    }
+
+    @Test
+    void aJobsLimitStandsStillThroughManySaves() {
+        db.definition =
+                definition(1, "volume", "/data", "schedule", "* * * * *", "image", "deaf", "job-timeout", "60s");
+        box.apps.wakeFor(db, new StoreTime(60_000), 0);
+        box.pass(1);
+        holdOutput(150, 10);
+
+        assertThat(db.job.status()).isEqualTo(JobResult.Status.RUNNING);
+    }
+
+    @Test
+    void theKeeperHearsWhenMoreThanPacketsComeToWaitForASave() {
+        db.visit();
+        box.pass(2);
+        TestKeeper.Kept files = keeper.loaded.getLast();
+        keeper.isAway = true;
+        files.write();
+        files.holdPacket();
+        box.pass(1);
+        assertThat(files.isAwaited).isFalse();
+
+        db.visit();
+        box.pass(1);
+        assertThat(files.isAwaited).isTrue();
+    }
+
     private void fallSilent() {
         db.visit();
         box.pass(2);
@@ -93,9 +137,27 @@ class VolumeWaitTest {
     private void waitForVolume(int seconds, long bytesASecond) {
         TestKeeper.Kept files = keeper.loaded.getLast();
         for (int i = 0; i < seconds * 10; i++) {
-            files.waits =
-                    new Waits(files.waits.waited().plus(ofMillis(90)), files.waits.movedBytes() + bytesASecond / 10);
+            Waits was = files.waits;
+            files.waits = new Waits(
+                    was.waited().plusMillis(90),
+                    was.inCalls().plusMillis(90),
+                    was.saves(),
+                    was.movedBytes() + bytesASecond / 10);
             box.pass(0.1);
+        }
+    }
+
+    /** Some output is held all the time. */
+    private void holdOutput(int seconds, int savesASecond) {
+        TestKeeper.Kept files = keeper.loaded.getLast();
+        for (int i = 0; i < seconds; i++) {
+            Waits was = files.waits;
+            files.waits = new Waits(
+                    was.waited().plusSeconds(1),
+                    was.inCalls(),
+                    was.saves() + savesASecond,
+                    was.movedBytes() + savesASecond * MIB);
+            box.pass(1);
         }
     }
 }

@@ -50,7 +50,12 @@ public final class Counters {
     private static final long NEXT_WRITE_BACK = 72;
     private static final long WRITTEN_BACK = 80;
     private static final long MARK = 88;
-    private static final int BYTES = 96;
+
+    /** In the same form as {@link #WAITED}. */
+    private static final long WAITED_IN_CALLS = 96;
+
+    private static final long SAVES = 104;
+    private static final int BYTES = 112;
     private static final int FUTEX_OWNER_DIED = 0x4000_0000;
 
     /** They let nothing pass. */
@@ -114,10 +119,13 @@ public final class Counters {
         if (memory.byteSize() < BYTES || hasOwnerDied()) {
             return Waits.NONE;
         }
-        long waited = (long) LONG.getVolatile(memory, WAITED);
-        return new Waits(
-                Duration.ofNanos(waited < 0 ? waited + 1 + BootClock.now().nanos() : waited),
-                (long) LONG.getVolatile(memory, MOVED));
+        return new Waits(waitedAt(WAITED), waitedAt(WAITED_IN_CALLS), (long) LONG.getVolatile(memory, SAVES), (long)
+                LONG.getVolatile(memory, MOVED));
+    }
+
+    private Duration waitedAt(long offset) {
+        long waited = (long) LONG.getVolatile(memory, offset);
+        return Duration.ofNanos(waited < 0 ? waited + 1 + BootClock.now().nanos() : waited);
     }
 
     /**
@@ -158,8 +166,12 @@ public final class Counters {
     }
 
     /** It takes one store, so that no reader sees half a change. */
-    void setWaited(long nanos, boolean goesOn, long nowNanos) {
-        LONG.setRelease(memory, WAITED, goesOn ? nanos - nowNanos - 1 : nanos);
+    void setWaited(boolean onlyInCalls, long nanos, boolean goesOn, long nowNanos) {
+        LONG.setRelease(memory, onlyInCalls ? WAITED_IN_CALLS : WAITED, goesOn ? nanos - nowNanos - 1 : nanos);
+    }
+
+    void setSaves(long saves) {
+        LONG.setRelease(memory, SAVES, saves);
     }
 
     void setMoved(long bytes) {

@@ -70,7 +70,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     /** The most that was asked to be saved before it had a saver, or -1. */
     private long wantedEarly = -1;
 
-    /** The most that the run's held output waits for. */
+    /** The most that the run's held replies and commits wait for. */
     private long awaited;
 
     /** How many changes the last save must cover. */
@@ -136,7 +136,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                 case ToKeeper.Open open -> loader.open(open);
                 case ToKeeper.Mount mount -> mount(mount);
                 case ToKeeper.Save save ->
-                    requireNonNull(writeBacks).beforeOutput(unlessEnded(() -> saveForOutput(save.changes())));
+                    requireNonNull(writeBacks).beforeOutput(unlessEnded(() -> saveForOutput(save)));
                 case ToKeeper.Hold hold -> setHeld(hold.isHeld());
                 case ToKeeper.Edit edit -> requireNonNull(writeBacks).beforeSave(unlessEnded(() -> edit(edit.edit())));
                 case ToKeeper.Unmount part
@@ -258,7 +258,8 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                 loop,
                 progress::written,
                 requireNonNull(writeBacks),
-                changes -> tell(new FromKeeper.Wanted(handle, changes)));
+                changes -> tell(new FromKeeper.Wanted(handle, changes)),
+                this::countHeldOutput);
         tellGate();
     }
 
@@ -342,15 +343,23 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         }
     }
 
-    private void saveForOutput(long changes) {
+    private void saveForOutput(ToKeeper.Save order) {
+        long changes = order.changes();
         if (saver != null && changes > saver.volume().confirmed()) {
             saver.volume().confirm(this::saved);
         }
-        if (mounting != null && saver != null) {
+        if (mounting != null && saver != null && !Boolean.TRUE.equals(order.onlyPackets())) {
             awaited = Math.max(awaited, Math.min(changes, changes()));
-            requireNonNull(waits).set(Delays.For.SAVE, awaited > saver.volume().saved());
+            countHeldOutput();
         }
         save(changes);
+    }
+
+    private void countHeldOutput() {
+        if (mounting != null && saver != null) {
+            boolean isWaiting = awaited > saver.volume().saved() || (gate != null && gate.keepsRunWaiting());
+            requireNonNull(waits).set(Delays.For.SAVE, isWaiting);
+        }
     }
 
     private void save(long changes) {
@@ -373,8 +382,8 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
             counters.setSaved(volume.confirmed());
             // Each save is a trip of its own, even if output waits for the next already.
             requireNonNull(waits).set(Delays.For.SAVE, false);
-            waits.set(Delays.For.SAVE, awaited > volume.saved());
             tellGate();
+            countHeldOutput();
             Optional.ofNullable(loaded).ifPresent(now -> account(now.index().tree()));
             tell(new FromKeeper.Saved(handle, volume.confirmed(), volume.mark().sequence()));
             if (volume.saved() >= closingAt && replacement == null) {

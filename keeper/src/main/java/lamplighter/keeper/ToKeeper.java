@@ -78,8 +78,15 @@ public sealed interface ToKeeper {
      */
     record Folder(String path, @Nullable String source) {}
 
-    /** @param changes a value of one of the {@link Counters}. {@link Long#MAX_VALUE} means all so far, lazy ones too. */
-    record Save(int handle, long changes) implements ForVolume {}
+    /**
+     * @param changes a value of one of the {@link Counters}. {@link Long#MAX_VALUE} means all so far, lazy ones too.
+     * @param onlyPackets true if no other output is held, so that the keeper alone knows whether the run waits
+     */
+    record Save(int handle, long changes, @Nullable Boolean onlyPackets) implements ForVolume {
+        public Save(int handle, long changes) {
+            this(handle, changes, null);
+        }
+    }
 
     /** A hold must begin before the {@link Open}. */
     record Hold(int handle, boolean isHeld) implements ForVolume {}

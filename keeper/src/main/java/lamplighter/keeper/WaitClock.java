@@ -20,30 +20,32 @@ final class WaitClock implements Delays {
     private final Counters counters;
     private final Scheduler clock;
     private final Set<For> reasons = EnumSet.noneOf(For.class);
-    private long waitedNanos;
-    private long changedAt;
+    private final Sum all;
+    private final Sum inCalls;
+    private long saves;
     private long movedBytes;
 
     WaitClock(Counters counters, Scheduler clock) {
         this.counters = counters;
         this.clock = clock;
-        changedAt = clock.now().nanos();
+        all = new Sum(false);
+        inCalls = new Sum(true);
     }
 
     @Override
     public void set(For reason, boolean isWaiting) {
-        boolean wasWaiting = !reasons.isEmpty();
-        boolean isNews = isWaiting ? reasons.add(reason) : reasons.remove(reason);
-        if (isNews && isWaiting && (reason == For.FETCH || reason == For.SAVE)) {
+        if (!(isWaiting ? reasons.add(reason) : reasons.remove(reason))) {
+            return;
+        }
+        if (isWaiting && (reason == For.FETCH || reason == For.SAVE)) {
             moved(TRIP_BYTES);
         }
-        if (wasWaiting == reasons.isEmpty()) {
-            long now = clock.now().nanos();
-            long passed = now - changedAt;
-            waitedNanos += wasWaiting ? passed : reason == For.CALL ? Math.min(passed, ROUND_TRIP_NANOS) : 0;
-            changedAt = now;
-            counters.setWaited(waitedNanos, !wasWaiting, now);
+        if (isWaiting && reason == For.SAVE) {
+            counters.setSaves(++saves);
         }
+        long now = clock.now().nanos();
+        all.set(!reasons.isEmpty(), reason, now);
+        inCalls.set(reasons.size() > (reasons.contains(For.SAVE) ? 1 : 0), reason, now);
     }
 
     @Override
@@ -56,6 +58,27 @@ final class WaitClock implements Delays {
     void stop() {
         for (For reason : For.values()) {
             set(reason, false);
+        }
+    }
+
+    private final class Sum {
+        private final boolean onlyInCalls;
+        private long nanos;
+        private long changedAt = clock.now().nanos();
+        private boolean goesOn;
+
+        Sum(boolean onlyInCalls) {
+            this.onlyInCalls = onlyInCalls;
+        }
+
+        void set(boolean isWaiting, For reason, long now) {
+            if (isWaiting != goesOn) {
+                long passed = now - changedAt;
+                nanos += goesOn ? passed : reason == For.CALL ? Math.min(passed, ROUND_TRIP_NANOS) : 0;
+                changedAt = now;
+                goesOn = isWaiting;
+                counters.setWaited(onlyInCalls, nanos, goesOn, now);
+            }
         }
     }
 }

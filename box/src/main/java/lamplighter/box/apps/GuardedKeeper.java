@@ -104,6 +104,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         }
 
         @Override
+        public void saveForPackets(long changes) {
+            link.send(new ToKeeper.Save(handle, changes, true));
+        }
+
+        @Override
         public void edit(VolumeEdit edit) {
             link.send(new ToKeeper.Edit(handle, edit));
         }

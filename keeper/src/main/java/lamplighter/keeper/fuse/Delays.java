@@ -9,7 +9,7 @@ public interface Delays {
         ROOM,
         /** A read needs the bucket. */
         FETCH,
-        /** A reply, a commit or a packet is held. */
+        /** A reply or a commit is held, or a packet that its sender may be waiting on. */
         SAVE
     }
 

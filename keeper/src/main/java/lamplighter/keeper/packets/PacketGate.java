@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import lamplighter.keeper.loop.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * No packet of a run overtakes a write to its volume: each waits until the changes before it are saved. It works on the volume's thread.
@@ -21,17 +22,26 @@ public final class PacketGate implements Loop.Source {
     /** The app's calls on its files come in between. */
     private static final int MOST_AT_ONCE = 64;
 
+    /** A held packet stays in its socket's buffer. The default buffer takes about 90 of 1,500 bytes, and then blocks the sender. */
+    private static final int MOST_UNAWAITED = 64;
+
     private final Loop loop;
     private final PacketQueue queue;
     private final LongSupplier written;
     private final LongConsumer save;
     private final Stores stores;
+    private final Runnable heldMore;
 
     /** In order, and so at most as long as the kernel's queue. */
     private final Deque<Held> held = new ArrayDeque<>();
 
     private long saved = -1;
     private int lastHeld;
+    private int lastPassed;
+
+    /** The last packet that its sender may be waiting on, until it has passed. */
+    private @Nullable Integer awaited;
+
     private long asked;
     private long lastChange = Long.MAX_VALUE;
     private boolean isClosed;
@@ -52,13 +62,16 @@ public final class PacketGate implements Loop.Source {
      *
      * @param namespace a file that stands for the run's network namespace
      * @param save asks for so many changes to be saved
+     * @param heldMore told when it may have begun to {@linkplain #keepsRunWaiting keep the run waiting}
      */
-    public PacketGate(String namespace, Loop loop, LongSupplier written, Stores stores, LongConsumer save)
+    public PacketGate(
+            String namespace, Loop loop, LongSupplier written, Stores stores, LongConsumer save, Runnable heldMore)
             throws IOException {
         this.stores = stores;
         this.loop = loop;
         this.written = written;
         this.save = save;
+        this.heldMore = heldMore;
         queue = new PacketQueue(namespace, loop.calls());
         loop.watch(this);
     }
@@ -82,6 +95,9 @@ public final class PacketGate implements Loop.Source {
                 queue.pass(packet.id());
             } else {
                 last = packet;
+                if (!packet.isOneWay() || packet.id() - lastPassed > MOST_UNAWAITED) {
+                    awaited = packet.id();
+                }
             }
         }
         if (last != null && mayFollowStores) {
@@ -108,6 +124,12 @@ public final class PacketGate implements Loop.Source {
         }
         held.add(new Held(id, changes));
         release();
+        heldMore.run();
+    }
+
+    /** Whether it holds a packet that its sender may be waiting on (rule 29). */
+    public boolean keepsRunWaiting() {
+        return !isClosed && awaited != null && !held.isEmpty();
     }
 
     /** So many changes are in the bucket. */
@@ -143,7 +165,11 @@ public final class PacketGate implements Loop.Source {
             last = held.removeFirst();
         }
         if (last != null) {
-            queue.passUpTo(last.id());
+            lastPassed = last.id();
+            queue.passUpTo(lastPassed);
+            if (awaited != null && lastPassed - awaited >= 0) {
+                awaited = null;
+            }
         }
         // One question for each save, however many packets come.
         if (!held.isEmpty() && saved >= asked) {

@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Syscalls;
 import lamplighter.node.Descriptors;
@@ -39,6 +40,11 @@ final class PacketQueue {
     /** The longest header of IPv4, and the fixed part of TCP's. */
     private static final int COPIED_BYTES = 80;
 
+    private static final int SMALL_BYTES = 1500;
+
+    /** DNS, and HTTP and DNS over QUIC. */
+    private static final Set<Integer> ANSWERING_PORTS = Set.of(53, 443, 853);
+
     private static final int PACKET = 0x300;
     private static final int VERDICT = 0x301;
     private static final int CONFIG = 0x302;
@@ -58,8 +64,11 @@ final class PacketQueue {
     private final Syscalls calls;
     private int lastId;
 
-    /** @param isBareAck whether it is TCP's acknowledgement and no more */
-    record Packet(int id, boolean isBareAck) {}
+    /**
+     * @param isBareAck whether it is TCP's acknowledgement and no more
+     * @param isOneWay whether it is a small datagram of no protocol that is known to await an answer, such as a metric or a line for syslog
+     */
+    record Packet(int id, boolean isBareAck, boolean isOneWay) {}
 
     /** @param namespace a file such as {@code /proc/PID/ns/net} */
     PacketQueue(String namespace, Syscalls calls) throws IOException {
@@ -124,7 +133,8 @@ final class PacketQueue {
                 if (length > 0 && bytes.getShort(4) == PACKET) {
                     Map<Integer, ByteBuffer> fields = Netlink.attributes(bytes.limit(length), 20);
                     lastId = inNetworkOrder(fields.get(1)).getInt(0);
-                    return new Packet(lastId, isBareAck(inNetworkOrder(fields.get(10))));
+                    ByteBuffer ip = inNetworkOrder(fields.get(10));
+                    return new Packet(lastId, isBareAck(ip), isOneWay(ip));
                 }
             }
         }
@@ -140,6 +150,12 @@ final class PacketQueue {
         return isWholeTcp
                 && (ip.get(tcp + 13) & 0x3f) == 0x10
                 && ip.getChar(2) == tcp + (ip.get(tcp + 12) >> 4 & 0xf) * 4;
+    }
+
+    private static boolean isOneWay(ByteBuffer ip) {
+        int udp = (ip.get(0) & 0xf) * 4;
+        boolean isWholeUdp = ip.get(9) == 17 && (ip.getShort(6) & 0x3fff) == 0 && ip.limit() >= udp + 8;
+        return isWholeUdp && ip.getChar(2) <= SMALL_BYTES && !ANSWERING_PORTS.contains((int) ip.getChar(udp + 2));
     }
 
     void pass(int id) {
