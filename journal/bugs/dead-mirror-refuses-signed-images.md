@@ -13,3 +13,5 @@
 **Cost.** One more request for the manifest, if there is a mirror and the fetch has had nothing else to ask for. A dead mirror still costs a fetch one wasted try, as it does without signatures.
 
 **Test.** `SignaturesTest.skopeoIsNotSentToAMirrorThatFails` and `theRegistryHasTheSignatureThatItsMirrorLacks`.
+Both pass on the old code too, whose skopeo read the machine's `registries.conf` and not the test's. `theSignatureIsCheckedAtTheMirrorWhileTheRegistryIsDown` fails there.
+The script's app is now served after 29 s with a silent mirror, and after 70 s with one that hangs.
