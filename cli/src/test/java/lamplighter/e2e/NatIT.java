@@ -172,7 +172,8 @@ class NatIT {
     private Tools.Outcome request(int edge, String method) throws IOException, InterruptedException {
         return run(
                 "outside",
-                "curl -fsS -m 90 --noproxy * -X %s -H Host:%s 127.0.0.1:808%d".formatted(method, SHOP, edge));
+                "curl --fail-with-body -sS -m 90 --noproxy * -X %s -H Host:%s 127.0.0.1:808%d"
+                        .formatted(method, SHOP, edge));
     }
 
     private JsonNode served(int edge, Predicate<JsonNode> wanted) {

@@ -177,8 +177,11 @@ final class Edge implements AutoCloseable {
         }
 
         @Override
-        public void connected(String key) {
+        public void connected(String key, boolean lastSeemsOpen) {
             membersWith(key).map(Proxy::upstream).forEach(relay::closeIdle);
+            if (lastSeemsOpen) {
+                membersWith(key).forEach(control::replaceLink);
+            }
         }
 
         @Override

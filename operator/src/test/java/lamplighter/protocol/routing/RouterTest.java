@@ -150,6 +150,36 @@ class RouterTest {
                 .isEqualTo(new HeldRequests.Account(route.app(), route.owner().incarnation()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void aDeadLinkThatIsReplacedTakesNoWorkingConnectionWithIt(boolean replaced, int abandonments) {
+        var cluster = new TestCluster(1, 16);
+        cluster.startBoxes("a");
+        List<LinkListener<ToEdge>> boxes = new ArrayList<>();
+        List<Member> abandoned = new ArrayList<>();
+        var edge = edgeOf(cluster, boxes, new NoProxy() {
+            @Override
+            public void abandon(Member box) {
+                abandoned.add(box);
+            }
+        });
+        var word = new ToEdge.Word(1, 8000, 0, List.of(), List.of(), 0L, false, 0L, 1);
+        edge.start();
+        cluster.world.runUntil(() -> edge.isReady() && !boxes.isEmpty());
+        boxes.getFirst().received(word);
+        cluster.world.runFor(Duration.ofSeconds(5));
+
+        if (replaced) {
+            edge.replaceLink(edge.roster().members().getFirst());
+            cluster.world.runFor(Duration.ofMillis(200));
+            assertThat(boxes.getLast()).hasSameClassAs(boxes.getFirst()).isNotSameAs(boxes.getFirst());
+            boxes.getLast().received(word);
+        }
+        cluster.world.runFor(Duration.ofSeconds(6));
+
+        assertThat(abandoned).hasSize(abandonments);
+    }
+
     @Test
     void aPreloadedEdgeStaysUnknownUntilItStarts() {
         var cluster = new TestCluster(1, 16);
@@ -174,11 +204,14 @@ class RouterTest {
 
     /** Each link that the edge opens is added to {@code boxes}, for the test to speak on. */
     private static ControlPlane edgeOf(TestCluster cluster, List<LinkListener<ToEdge>> boxes) {
+        return edgeOf(cluster, boxes, new NoProxy());
+    }
+
+    private static ControlPlane edgeOf(TestCluster cluster, List<LinkListener<ToEdge>> boxes, NoProxy proxy) {
         Links links = (_, listener) -> {
             boxes.add(listener);
             return new Unanswered();
         };
-        return new ControlPlane(
-                cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, new NoProxy());
+        return new ControlPlane(cluster.world.context("edge"), new EdgeProfile("edge", "p", "key"), links, proxy);
     }
 }

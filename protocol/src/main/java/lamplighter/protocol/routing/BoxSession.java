@@ -219,6 +219,13 @@ final class BoxSession {
         }
     }
 
+    /** One that is still being made is kept. */
+    void replaceLink() {
+        if (connection != null && isLinked()) {
+            connection.drop();
+        }
+    }
+
     /** A connection for requests has failed. A trial follows in its turn. */
     void doubtDials() {
         dialsInDoubt = true;

@@ -236,6 +236,12 @@ public final class ControlPlane {
         orderHints.tellOwner(slot);
     }
 
+    /** The member's link is dead. Left to time out, it would take connections that work with it. Any thread may call. */
+    public void replaceLink(Member member) {
+        context.scheduler()
+                .execute(() -> Optional.ofNullable(sessions.of(member)).ifPresent(BoxSession::replaceLink));
+    }
+
     private void catalogRead() {
         orderHints.catalogChanged();
         review.request();

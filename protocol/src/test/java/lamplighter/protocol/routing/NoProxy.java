@@ -3,7 +3,7 @@ package lamplighter.protocol.routing;
 import lamplighter.protocol.state.roster.Member;
 
 /** For an edge that carries no requests. */
-public final class NoProxy implements ControlPlane.Upstreams {
+public class NoProxy implements ControlPlane.Upstreams {
     @Override
     public void recall(Member box) {}
 

@@ -43,8 +43,12 @@ public final class EdgePort implements BoxDialer, AutoCloseable {
 
         boolean isMember(String key);
 
-        /** The box has a new control connection. Whatever broke the last, such as a NAT's restart, broke its idle ones too. */
-        void connected(String key);
+        /**
+         * The box has a new control connection. Whatever broke the last, such as a NAT's restart, broke its other connections too.
+         *
+         * @param lastSeemsOpen whether this end has not noticed that, and so will not have noticed it of the others
+         */
+        void connected(String key, boolean lastSeemsOpen);
 
         /** {@code EdgeFinder.digest} of the directory as last read, or 0. */
         long edgeAddresses();
@@ -223,7 +227,7 @@ public final class EdgePort implements BoxDialer, AutoCloseable {
             return;
         }
         strangers.identified(control, () -> host.isMember(key));
-        host.connected(key);
+        host.connected(key, controls.containsKey(key));
         List<Channel> ofBox = controls.computeIfAbsent(key, _ -> new ArrayList<>());
         ofBox.add(control);
         if (ofBox.size() > MOST_OF_A_BOX) {

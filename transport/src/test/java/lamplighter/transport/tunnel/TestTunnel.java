@@ -24,6 +24,7 @@ public final class TestTunnel implements EdgePort.Host, EdgeDialer.Host, AutoClo
     final InetSocketAddress address;
     final EdgeDialer dialer;
     final BlockingQueue<String> connected = new LinkedBlockingQueue<>();
+    final BlockingQueue<Boolean> lastSeemedOpen = new LinkedBlockingQueue<>();
     final CompletableFuture<Long> heard = new CompletableFuture<>();
     volatile Runnable onPing = () -> {};
     volatile boolean published = true;
@@ -58,7 +59,8 @@ public final class TestTunnel implements EdgePort.Host, EdgeDialer.Host, AutoClo
     }
 
     @Override
-    public void connected(String key) {
+    public void connected(String key, boolean lastSeemsOpen) {
+        lastSeemedOpen.add(lastSeemsOpen);
         connected.add(key);
     }
 

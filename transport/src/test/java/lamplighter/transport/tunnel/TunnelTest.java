@@ -174,6 +174,7 @@ class TunnelTest {
         tunnel.dialer.follow(Set.of("127.0.0.1:" + tunnel.address.getPort(), "localhost:" + tunnel.address.getPort()));
         pings.acquire(6);
         assertThat(tunnel.connected).hasSize(2);
+        assertThat(tunnel.lastSeemedOpen).containsExactly(false, true);
     }
 
     @Test
