@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which held packets count as the run's wait (rule 29). */
 class HeldPacketsTest extends WithMachine {
@@ -36,6 +37,15 @@ class HeldPacketsTest extends WithMachine {
         Machine.await("a save is awaited", () -> counters.waits().saves() > 0);
         var before = counters.waits();
         Machine.await("the wait goes on", () -> counters.waits().waited().compareTo(before.waited()) > 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/sender-over-tcp-outlasts-its-stop.md", withExceptions = AssertionError.class)
+    void aPacketOfTcpThatNobodyWaitsOnIsNoWait() throws IOException {
+        TestVolume volume =
+                writeAndSend("s = socket.socket(); s.setblocking(False); s.connect_ex(('192.0.2.2', 2003))");
+
+        assertThat(volume.counters().waits().saves()).isZero();
     }
 
     private TestVolume writeAndSend(String code) throws IOException {

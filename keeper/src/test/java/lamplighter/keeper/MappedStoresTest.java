@@ -1,7 +1,9 @@
 package lamplighter.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -191,6 +193,23 @@ class MappedStoresTest extends WithMachine {
 
         // The kernel keeps it as a share of the machine's limit, which follows the free memory.
         assertThat(Long.parseLong(most.strip())).isLessThan(64 << 20);
+    }
+
+    @Test
+    void newStoresWaitForASlowWriteBackAndNoLonger() {
+        TestVolume volume = machine.open("shop").mount();
+        File limit = Path.of("/sys/class/bdi", volume.run("truncate -s 128M a; stat -c %Hd:%Ld ."), "max_bytes")
+                .toFile();
+        bucket.hold(request -> request.startsWith("PUT "));
+        Sandbox.Script app = volume.start("python3 -uc \"import mmap, os, signal; " + MAP
+                + "[m.write(os.urandom(1 << 20)) for _ in range(128)]; print('done'); signal.pause()\"");
+
+        Machine.await("no more pages may be changed", () -> contentOf(limit).equals("0\n"));
+
+        bucket.release();
+        Machine.await("it has stored all", () -> app.printed().equals("done"));
+        volume.gate();
+        Machine.await("pages may be changed again", () -> !contentOf(limit).equals("0\n"));
     }
 
     @Test

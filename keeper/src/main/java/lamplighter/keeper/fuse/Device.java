@@ -40,9 +40,7 @@ record Device(int requests, int root) {
         });
         Thread.ofPlatform().daemon().name("mount").start(task);
         try {
-            int root = task.get();
-            DirtyPages.limit(root);
-            return new Device(device, root);
+            return new Device(device, task.get());
         } catch (ExecutionException | InterruptedException e) {
             Descriptors.close(device);
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import lamplighter.node.SystemCall;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the pages that mappings may have changed in one mount before the kernel has sent them. A reply waits for up to two write-backs of all
@@ -28,21 +29,45 @@ final class DirtyPages {
     private static final int DEVICE_MAJOR = 136;
     private static final int DEVICE_MINOR = 140;
 
-    private DirtyPages() {}
+    private @Nullable Path limit;
+    private long usualBytes;
 
-    /** The default stays where it is lower, where {@code /sys} is read-only, and before Linux 6.2. */
-    static void limit(int root) {
+    /** The default stays where it is lower, and where {@code /sys} is read-only. Use this only while the root is open. */
+    DirtyPages(int root) {
         try (var arena = Arena.ofConfined()) {
             var status = arena.allocate(STATX_BYTES, Long.BYTES);
             // It must send the mount no request, since this is the thread that would answer.
             SystemCall.STATX.call(root, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, status);
             String device = status.get(JAVA_INT, DEVICE_MAJOR) + ":" + status.get(JAVA_INT, DEVICE_MINOR);
-            Path limit = Path.of("/sys/class/bdi", device, "max_bytes");
-            if (Long.parseLong(Files.readString(limit).strip()) > MOST_BYTES) {
-                Files.writeString(limit, Long.toString(MOST_BYTES), WRITE);
-            }
+            Path file = Path.of("/sys/class/bdi", device, "max_bytes");
+            usualBytes =
+                    Math.min(MOST_BYTES, Long.parseLong(Files.readString(file).strip()));
+            limit = file;
         } catch (IOException e) {
             LOG.log(DEBUG, "a mount keeps the kernel's limit on dirty pages: " + e);
+        }
+        allowUsual();
+    }
+
+    void allowUsual() {
+        allow(usualBytes);
+    }
+
+    /**
+     * Makes those who store wait until the kernel has sent nearly all. An {@code fsync} waits for the pages in the order of their offsets, also
+     * for those that were changed after it began, so it could otherwise follow a writer to the end of the file.
+     */
+    void allowNone() {
+        allow(0);
+    }
+
+    private void allow(long bytes) {
+        try {
+            if (limit != null) {
+                Files.writeString(limit, Long.toString(bytes), WRITE);
+            }
+        } catch (IOException e) {
+            LOG.log(DEBUG, "a mount's limit on dirty pages cannot be set: " + e);
         }
     }
 }

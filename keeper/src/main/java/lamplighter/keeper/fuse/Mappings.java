@@ -1,6 +1,7 @@
 package lamplighter.keeper.fuse;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import lamplighter.keeper.loop.Loop;
+import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.volume.tree.Progress;
 import lamplighter.volume.tree.RegularFile;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * writes every page back before it releases the open.
  */
 public final class Mappings {
+    /** A write-back that lasts longer is held up by the bucket, and new stores then wait for it. */
+    private static final Duration SLOW_WRITE_BACK = Duration.ofSeconds(1);
+
     private final Progress progress;
+    private final DirtyPages dirtyPages;
     private final int root;
     private final Loop loop;
     private final Consumer<String> failed;
@@ -30,6 +36,8 @@ public final class Mappings {
     private final Set<RegularFile> holding = new HashSet<>();
 
     private @Nullable Syncer syncer;
+    private Timer slow = Timer.NONE;
+    private boolean isSlow;
     private boolean isClosed;
 
     /** @param failed told if stores could not be had. Nothing may be confirmed after that. */
@@ -38,6 +46,7 @@ public final class Mappings {
         this.root = root;
         this.loop = loop;
         this.failed = failed;
+        dirtyPages = new DirtyPages(root);
     }
 
     /** Whether a mapping may hold stores that are worth a save. */
@@ -61,9 +70,18 @@ public final class Mappings {
             failed.accept("mapped files cannot be written back: " + e.getMessage());
             return;
         }
+        slow = loop.after(SLOW_WRITE_BACK, () -> {
+            isSlow = true;
+            dirtyPages.allowNone();
+        });
         Map<Integer, String> failures = new HashMap<>();
         syncer.sync(due.stream().mapToInt(RegularFile::number).toArray(), failures, () -> {
             if (!isClosed) {
+                slow.cancel();
+                if (isSlow) {
+                    isSlow = false;
+                    dirtyPages.allowUsual();
+                }
                 // A file that has been released meanwhile may be gone, and its stores are in.
                 due.stream()
                         .filter(file -> files.contains(file) && failures.containsKey(file.number()))
@@ -99,6 +117,7 @@ public final class Mappings {
 
     void close() {
         isClosed = true;
+        slow.cancel();
         if (syncer != null) {
             syncer.close();
         }
