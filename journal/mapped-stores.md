@@ -31,6 +31,8 @@ The first version closed all other descriptors on that thread, and the JVM crash
 
 A page that comes back unchanged is dropped. A reader of LMDB stores into the table of locks and then puts back what was there, which would otherwise cost a put for each GET.
 
+A write-back is kept short by [a limit on the mount's dirty pages](bugs/mapped-writer-starves-replies.md). A [write lease](bugs/file-lease-kills-a-mapped-app.md) on the file still makes it fail.
+
 ## Cost
 
 These are medians through an edge, for a Python app that counts in one page. Other work held the 32 cores at a load of 50, so every wake of a thread was slow. Compare them only within a row.

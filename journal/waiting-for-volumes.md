@@ -6,13 +6,14 @@ The limits on stops, starts and freezes ran while the app waited for the keeper.
 ## Whose time it is
 
 The keeper keeps two more counters in the page that it shares with the agent and the guard: how long the volume has kept its run waiting, and how many bytes the run has moved.
-A run waits while a call is served, while a call is queued and there is no room for it, while a read needs the bucket, and while output is held for a save. Overlapping waits count once.
+A run waits while a call is served, while a call is queued and there is no room for it, while a read needs the bucket, and while output is held for a save, unless that is [only a few one-way datagrams](bugs/hung-app-that-logs-is-not-restarted.md). Overlapping waits count once.
 Each call is credited with up to 0.2 ms more for its way through the kernel, which the keeper cannot see. Each limit takes an `Excuse` from the counters when it begins.
 
 | question | chosen | not chosen | why |
 |---|---|---|---|
 | What is measured | The keeper's own waits | All the time in which bytes move | An app that ignores SIGTERM and logs a line a second would never be killed. |
 | What bounds it | Bytes: twice the quota. A call counts as at least 4 KiB, and a trip to the bucket as 1 MiB. | A longer timer | Any timer is too short for some link. The least amounts stop a loop of tiny calls or saves. |
+| The bound for a hang | The same, but held output counts for only 200 saves | The same as for a stop | A hung app whose other thread logs and sends always has some output held. It was dark for 123 s with a quota of 1 GiB. |
 | The bound at a start | 16 times the quota | Twice | By estimate, replaying 400,000 updates reads and writes over 6 GB of pages in a table of 300 MB. A recovery that is cut short begins again, so too low a bound is an outage for good. |
 | A job across an upgrade in place | The new agent excuses all that the volume has waited, up to the job's age | A new stored field | It errs towards the job, once for each upgrade. |
 
