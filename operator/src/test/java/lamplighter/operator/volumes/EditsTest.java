@@ -273,7 +273,7 @@ class EditsTest extends WithVolumes {
     void soDoesTheRepeatOfAnImportThatWasKilledAfterItsEdit(boolean firstHadNoDigest) {
         var once = new Sender(() -> true, () -> Duration.ZERO, new Conditions(List.of(), "once"));
         TestWorld.Machine killed = world.machine("killed");
-        Upload first = firstHadNoDigest ? archiveOf("monday")::into : archiveOf("monday");
+        Upload first = firstHadNoDigest ? uploadOf("monday") : archiveOf("monday");
         int before = snapshots(SHOP).size();
         String key = new VolumeId(volumeOf(SHOP).id()).headKey();
         byte[] head = world.body(key);
