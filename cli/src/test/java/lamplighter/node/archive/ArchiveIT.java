@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archives that real programs write go through a tree, and real programs read them back. */
 class ArchiveIT {
@@ -46,6 +47,14 @@ class ArchiveIT {
     private static final String LIST = """
             cd %s; find data var/lib/db -printf '%%p %%y %%m %%U:%%G %%n %%l %s\\n' -type f -exec cksum {} + | sort | od -c
             """;
+
+    static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        Gap(String promise) {
+            super(promise);
+        }
+    }
 
     @TempDir
     Path dir;
@@ -115,6 +124,20 @@ class ArchiveIT {
 
         sh("python3 -m tarfile -e out.tar python; diff -r data python/data");
         sh("mkdir box; if %s tar -C box -xf out.tar; then diff -r data box/data; fi".formatted(Tools.find("busybox")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/busybox-cannot-unpack-holes.md", withExceptions = Gap.class)
+    void busyBoxUnpacksAFileWithHoles() throws Exception {
+        sh("mkdir data box; echo text >data/file; truncate -s 64K data/file; tar -cSf in.tar data");
+        passThrough(Quota.of(1 << 20));
+
+        String outcome = sh("%s tar -C box -xf out.tar 2>&1 || echo stopped".formatted(Tools.find("busybox")));
+
+        if (outcome.contains("stopped")) {
+            throw new Gap("any tar unpacks an export: " + outcome);
+        }
+        sh("diff -r data box/data");
     }
 
     @Test

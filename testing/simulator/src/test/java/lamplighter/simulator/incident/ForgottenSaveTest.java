@@ -17,6 +17,7 @@ import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.RunFiles;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.volume.VolumeId;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,31 @@ class ForgottenSaveTest extends Incident {
         edge().start();
         fleet.boxes().forEach(BoxMachine::start);
         assertRefused();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/late-mark-is-missed-after-a-second-move.md", withExceptions = Gap.class)
+    void evenIfTheAppHasMovedOnFromThatHeir() {
+        BoxMachine owner = forgetASave();
+        owner.uplink().delayRequests("put beats/", FOR_GOOD, seconds(4));
+        runFor(3);
+        edge().powerOff();
+        owner.powerOff();
+        edge().start();
+        runUntilTheHeirHasOpenedIt();
+        BoxMachine heir = owner();
+        complete(fleet.operator().moveApp(SHOP, null));
+        runFor(5);
+        assertThat(owner()).isNotSameAs(heir);
+
+        owner.start();
+
+        try {
+            assertRefused();
+        } catch (Violation e) {
+            assertThat(e).hasMessageContaining("lacks the confirmed write");
+            throw new Gap("an app is refused once a box tells of a save that its volume lacks");
+        }
     }
 
     @Test

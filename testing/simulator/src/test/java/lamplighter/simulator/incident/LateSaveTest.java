@@ -27,7 +27,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** An app shares its slot, and has a write that its box cannot save. */
 class LateSaveTest extends Incident {
     private static final String NEIGHBOUR = SimulatedFleet.hostname(1);
-    private static final String UNREPORTED = "journal/bugs/loss-of-writes-goes-unreported.md";
 
     private BoxMachine box;
 
@@ -110,7 +109,7 @@ class LateSaveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = UNREPORTED, withExceptions = Gap.class)
+    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void soDoesAnEviction() {
         Command evict = fleet.operator().evict(box.name());
         runUntil(evict::isOver);
@@ -121,13 +120,13 @@ class LateSaveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = UNREPORTED, withExceptions = Gap.class)
+    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void statusShowsALossAfterItsBoxHasExited() {
         statusShowsALossAfter(() -> box.terminate(() -> {}));
     }
 
     @Test
-    @ExpectedToFail(value = UNREPORTED, withExceptions = Gap.class)
+    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void statusShowsALossAfterItsBoxWasUpgraded() {
         statusShowsALossAfter(() -> box.agent().upgrade());
     }

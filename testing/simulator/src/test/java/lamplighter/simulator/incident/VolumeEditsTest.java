@@ -15,6 +15,7 @@ import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.RunFiles;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import lamplighter.volume.Mark;
 import lamplighter.volume.ReadResult;
 import lamplighter.volume.View;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots and restores that meet a box which has the volume open. {@code EditsHold} judges every reply that follows one. */
 class VolumeEditsTest extends Incident {
@@ -90,6 +92,30 @@ class VolumeEditsTest extends Incident {
         runUntilShopLeaves(faulty);
 
         assertThat(post()).isInstanceOf(Answer.Served.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/slow-opening-is-a-failed-start.md", withExceptions = Gap.class)
+    void anOpeningThatIsOnlySlowIsNoFailedStart() {
+        openWithVolume();
+        BoxMachine dead = owner();
+        for (BoxMachine box : allBut(dead)) {
+            box.uplink().delayReplies("get volumes/", seconds(9), FOR_GOOD);
+        }
+        dead.powerOff();
+        runUntilShopLeaves(dead);
+        BoxMachine heir = owner();
+        // Every call lands. The answer to the write comes too late, so the opening takes one more read.
+        heir.uplink().delayReplies("put volumes/", seconds(11), seconds(20));
+
+        runFor(2); // The edge learns of the heir.
+        Answer first = get();
+        runFor(30);
+
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+        if (first instanceof Answer.AppFailed) {
+            throw new Gap("an app whose volume is still opening has not failed");
+        }
     }
 
     private void openWithVolume() {
