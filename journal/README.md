@@ -58,6 +58,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Tests and scripts that were replaced for 0.6.1](replaced-tests-0.6.1.md)
 - [Checks reviewed for 0.6.1](checks-reviewed-0.6.1.md)
 - [Checks reviewed for 0.7.0, and an independent test of its moves](checks-reviewed-0.7.0.md)
+- [Tests and checks that were changed for 0.7.1](checks-reviewed-0.7.1.md)
 - [The manual against the promises of 0.6.0](manual-checked-0.6.1.md)
 - [Undoing 0.6.1's damage to a mass failover](lost-site.md), and [leaving only the claim after the seal](only-the-claim.md)
 - [One pace for a lost site, and standbys that have read ahead](one-pace.md)

@@ -162,7 +162,10 @@ class UpgradeIT {
         underLoad(
                 () -> assertThat(edge.request("POST", APP, "/").body())
                         .contains("\"count\":" + count.incrementAndGet() + "}"),
-                () -> Stream.of(box, edge, box).forEach(Installed::upgrade));
+                () -> {
+                    Stream.of(box, edge, box).forEach(Installed::upgrade);
+                    Uninterruptibles.sleepUninterruptibly(LEASE);
+                });
 
         box.awaitLog("joined as incarnation", "claimed slot")
                 .containsOnlyOnce("joined as incarnation")
@@ -185,6 +188,7 @@ class UpgradeIT {
         installed.install("mkdir %s/once && kill -USR2 $PPID; exec \"$real\" \"$@\"".formatted(dir));
         box.signal("USR2");
         await().atMost(Cluster.PATIENCE).until(() -> Installed.successors(box).size() == 2);
+        Uninterruptibles.sleepUninterruptibly(LEASE);
         assertThat(edge.served(APP).path("pid")).isEqualTo(pid);
     }
 

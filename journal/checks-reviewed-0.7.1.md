@@ -1,0 +1,39 @@
+# Tests and checks that were changed for 0.7.1
+
+Independent readers went through most changes to existing tests. This page has those that are less strict than before, and what was run afterwards.
+
+## Tests that ask less than they did
+
+| Test | What changed | Why |
+|---|---|---|
+| `UploadTest`'s stream | It says that it is an event stream, so other streams are no longer covered. | The box [now waits](bugs/slow-app-loses-its-own-buffer.md) for an app that may still store an upload. |
+| `DeliveryTest`'s reader | It ends its reply. | The same. |
+| `GatesTest.aVolumeIsSavedThoughItsNamespaceHasGone` | It sends `Unmount`. | The keeper holds the mount's root, so a mount no longer ends with its namespace. The guard always sends it. |
+| `DownloadsTest`, with `FakeRegistry` | A HEAD is not counted as a download. | A repository must now show that it has a layer. |
+| The fallback's test in `VolumeKeysTest` | It expects other folders. | A fallback has those with which it has served, and no provisional one. |
+| The shutdown's test in `LostAppsTest` | It looks for the page after the box has started again. | The box keeps its copies on its disk, and no longer reads every page as it stops. |
+
+## Tests whose set-up changed
+
+- The keeper's `LimitsTest` has a heap of 4 MiB, where it had 6.
+- `UpgradeIT` has a lease of 20 s, where it had 4. An upgrade must fit into the lease, and on a busy machine it did not. Three of its tests now wait a whole lease, so that they still see a box that stops beating.
+- `CheckpointTest.anOperatorsRestoreIsNotTakenBack` takes its snapshot before a trial, since a snapshot now leaves out what may be taken back. It asserts the same.
+- The script `later-link-makes-the-machine-a-router` waits for a setting that a box no longer makes. [A copy](bugs/later-link-makes-the-machine-a-router.md) with two other lines of set-up passes.
+
+## What was run
+
+- At 26ff5ee4, and for the last third partly at 4c6ddb56, 75 scripts from the independent tests of 0.7.0 passed. Those are all but the script above, `old-backup-detaches-a-volume`, and `visitors-starve-the-start`.
+- `visitors-starve-the-start` is not fixed. It is the small case of [orphans that never come back under load](../docs/performance.md#containers), X10 and X11, which have no test that is expected to fail.
+- At about the same commit, 300 fresh seeds of the size `files`, from 88100000, and 1,000 small ones, from 88200000, had no failure.
+- Seed 571000473 of `files` fails `DeathKnownIn45`, and looks like K24.
+
+## Tests that failed once
+
+All were in one full run, on a machine with a load of 150 to 220 on 32 cores.
+
+| Test | Cause |
+|---|---|
+| `NatIT` | [A bug](bugs/dead-link-takes-working-connections.md), which is fixed. |
+| `UpgradeIT` | Its lease, as above. |
+| `SilentBoxIT` | A signal to stop takes effect later than `kill` returns. The test now waits for that. |
+| `AzureIdentityIT` | A command gives the bucket 8 s for its first answer, and the starved process had not had the identity's refusal by then. Nothing was changed. |
