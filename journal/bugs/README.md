@@ -7,20 +7,20 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 | subject | open | limits | closed |
 |---|---|---|---|
-| [Tests and tools](#tests-and-tools) | 0 | 0 | 31 |
-| [Volumes](#volumes) | 2 | 2 | 39 |
+| [Tests and tools](#tests-and-tools) | 0 | 0 | 34 |
+| [Volumes](#volumes) | 6 | 2 | 42 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
 | [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 44 |
-| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 1 | 39 |
-| [Backups and damage](#backups-and-damage) | 3 | 5 | 97 |
-| [Images and containers](#images-and-containers) | 5 | 0 | 52 |
-| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 1 | 0 | 41 |
-| [HTTP](#http) | 4 | 3 | 57 |
-| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 1 | 1 | 81 |
-| [Stores](#stores) | 2 | 3 | 20 |
+| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 0 | 43 |
+| [Backups and damage](#backups-and-damage) | 5 | 5 | 99 |
+| [Images and containers](#images-and-containers) | 5 | 0 | 56 |
+| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 2 | 0 | 45 |
+| [HTTP](#http) | 4 | 3 | 58 |
+| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 82 |
+| [Stores](#stores) | 3 | 3 | 20 |
 | [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 53 |
-| [Placement and starts](#placement-and-starts) | 8 | 0 | 61 |
-| [Leases and failover](#leases-and-failover) | 11 | 2 | 54 |
+| [Placement and starts](#placement-and-starts) | 8 | 0 | 62 |
+| [Leases and failover](#leases-and-failover) | 12 | 2 | 56 |
 
 ## Tests and tools
 
@@ -56,13 +56,20 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An app that closes its port for five seconds is killed](app-that-relistens-in-5s-is-killed.md)
 - [Leads from the test of backups](leads-from-the-test-of-backups.md)
 - [Leads from the independent test of the guard in 0.6.0](leads-from-the-test-of-the-guard.md)
+- [libnftables aborted a process that was clearing up after many connections](nftables-aborts-at-a-high-descriptor.md)
 - [One app's refusal was given to other customers' calls](one-apps-refusal-is-given-to-its-neighbours.md)
+- [A test's box answered after it had been sent SIGSTOP](stop-signal-takes-effect-late-in-tests.md)
+- [The tests of upgrades failed on a busy machine](upgrade-tests-depend-on-a-short-lease.md)
 
 ## Volumes
 
 **Open**
 
-- [An heir misses a forgotten save that a beat or an edge knew of](heir-misses-a-known-save.md)
+- [A full volume that is closed can drop out of `status`](full-closed-volume-leaves-status.md)
+- [A forgotten save goes unnoticed if its app has moved twice](late-mark-is-missed-after-a-second-move.md)
+- [Some losses of unsaved writes go unreported](loss-of-writes-goes-unreported.md)
+- [An app that keeps logging and sending over TCP outlasts its stop timeout](sender-over-tcp-outlasts-its-stop.md)
+- [A volume's opening that is only slow counts as a failed start](slow-opening-is-a-failed-start.md)
 - [A cache disk that stalls in a read hangs the keeper](stalled-read-hangs-the-keeper.md)
 
 **Limits**
@@ -86,6 +93,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A failed deploy filled the volume, or spoilt the next deploy](failed-deploy-fills-the-volume.md)
 - [Writing a large index killed the keeper](flattening-an-index-kills-the-keeper.md)
 - [A restore into another bucket replaced the source's volumes](going-back-after-a-restore-elsewhere-loses-files.md)
+- [An heir misses a forgotten save that a beat or an edge knew of (fixed)](heir-misses-a-known-save.md)
+- [An app that logs and sends metrics was excused though it never waited](hung-app-that-logs-is-not-restarted.md)
 - [The import of an empty folder wiped the volume](import-of-an-empty-folder-wipes-the-volume.md)
 - [An interrupted `cluster move` barred new volumes for good](interrupted-proposal-bars-volumes-for-good.md)
 - [A job with a volume ran again after an outage](job-runs-again-after-an-outage.md)
@@ -97,6 +106,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [`cluster move` left volumes under a prefix of the old bucket](move-leaves-volumes-under-a-prefix.md)
 - [After `cluster move`, an edge looked for volumes at the old store](moved-edge-looks-for-volumes-at-the-old-store.md)
 - [A volume's files were born in 1970](new-files-are-born-in-1970.md)
+- [An owner's old answer stands for an edit that is ordered again (fixed)](old-answer-stands-for-a-repeated-edit.md)
 - [A backup of format 3 detached a volume](old-backup-detaches-a-volume.md)
 - [An orphaned volume was hidden, and then deleted](orphan-is-hidden-and-then-deleted.md)
 - [An outage cut an acknowledged upload, to an app with a volume or after an upgrade](outage-cuts-an-acknowledged-upload-to-a-volume.md)
@@ -232,10 +242,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An image that 0.7.0 unpacked goes to the first repository that asks](first-to-ask-gets-an-old-image.md)
 - [After an upgrade, `apps logs` loses a box's lines once it is idle (open)](idle-guard-takes-its-lines.md)
 
-**Limits**
-
-- [G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed)](G109-only-copy-of-a-page-is-dropped.md)
-
 **Closed**
 
 - [F30: an interrupted `cluster upgrade` never makes the spare copies](F30-interrupted-upgrade-leaves-no-spare-copies.md)
@@ -252,6 +258,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [G69: an upgrade kills an app in the middle of a download](G69-upgrade-kills-an-app-in-mid-download.md)
 - [G77: an upgrade cuts the reply of an app that has exited](G77-upgrade-cuts-the-reply-of-an-exited-app.md)
 - [G79: `cluster move` does not name a box that is cut off](G79-move-does-not-name-a-cut-off-box.md)
+- [G109: an upgrade in place drops the only copy of a page, and a backup lacks it (fixed)](G109-only-copy-of-a-page-is-dropped.md)
 - [G121: a converted fleet never rejoins a snapshot of its bucket](G121-converted-fleet-misses-a-snapshot.md)
 - [G143: 0.6.0's command leaves a failed set in place](G143-old-command-leaves-a-failed-set.md)
 - [G179: the upgrade notes could reopen a denied network](G179-allow-reopens-a-denied-network.md)
@@ -275,8 +282,11 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N12: a converted bucket keeps deleted apps' state](N12-converted-bucket-keeps-old-state.md)
 - [N14, N19, N34: 600 boxes on one starved machine](N14-starved-fleets.md)
 - [N28: an upgrade in place can lose a signal](N28-upgrade-loses-a-signal.md)
+- [A box of 0.7.0 that started after a newer one made the machine a router](old-box-beside-a-new-one-makes-a-router.md)
+- [An image that 0.7.0 unpacked lost a nested folder that a link leads out](old-image-loses-a-linked-folder.md)
 - [Seed 82000038: `restore` gives up beside `cluster move`](seed-82000038-restore-gives-up-beside-a-cluster-move.md)
 - [A slow read during `cluster upgrade` marked the bucket as a copy](slow-read-in-a-raise-makes-the-bucket-a-copy.md)
+- [After an upgrade in place, the last app to stop lost its last save](upgrade-drops-the-last-save.md)
 
 ## Backups and damage
 
@@ -285,6 +295,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [G200: two recoveries of 600 boxes outlast the simulator's last check (open)](G200-two-recoveries-outlast-the-last-check.md)
 - [K56: a repeated `recover` doubts the bucket (open)](K56-repeated-recover-doubts-the-bucket.md)
 - [X8: a restore into an emptied former bucket makes a second fleet](X8-emptied-former-bucket.md)
+- [`apps set` starts an app whose restore was interrupted](set-starts-a-half-restored-app.md)
+- [A stale tag matches again after `recover` from an old disk](tag-repeats-after-recover.md)
 
 **Limits**
 
@@ -383,6 +395,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K44: a late create hides a lost binding](K44-late-create-hides-a-lost-binding.md)
 - [K60: `recover` drops the state of an app that was imported again](K60-recover-drops-an-app-imported-again.md)
 - [K65: an import after a restore makes empty apps](K65-import-after-a-restore-makes-empty-apps.md)
+- [A backup kept a failed deploy's writes](backup-keeps-a-failed-deploys-writes.md)
 - [A forgotten app starts a second copy](forgotten-app-starts-a-second-copy.md)
 - [An imported id let a second copy be restored](imported-id-lets-a-second-copy-be-restored.md)
 - [A restore that an import overtook left the app stopped](overtaken-restore-leaves-the-app-stopped.md)
@@ -393,6 +406,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [Seed 5033813: an import starts a forgotten app empty](seed-5033813-import-empties-a-forgotten-app.md)
 - [A sign-up during a restore got another customer's app](sign-up-during-a-restore-gets-another-customers-app.md)
 - [A stale tag matched again after a restore](stale-tag-matches-after-a-restore.md)
+- [A suspension or a restore succeeded though its stop had lost writes](suspension-hides-a-loss-of-writes.md)
 
 ## Images and containers
 
@@ -445,17 +459,21 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K41: a container reaches its machine through a prefix that is local](K41-container-reaches-a-local-prefix.md)
 - [K47: no container starts if the box's cgroup in v1's freezer is private](K47-private-freezer-cgroup-stops-containers.md)
 - [N6: a daemon's late container runs after the box's unit has stopped](N6-late-container-after-the-unit-stops.md)
+- [A dead mirror kept signed images from starting](dead-mirror-refuses-signed-images.md)
+- [A fetch outlived its app](fetch-outlives-its-app.md)
 - [An image could take the box's memory, or evict every unused image](image-takes-the-memory-or-the-inodes.md)
 - [A known digest opened a neighbour's private layer](known-digest-opens-a-private-layer.md)
 - [A link that came up after a container box made its machine a router](later-link-makes-the-machine-a-router.md)
 - [A name that was not UTF-8 in an image's folder stopped the app](latin-1-name-in-a-volume-stops-the-app.md)
 - [An app ran with other files than its layer has](layer-shows-other-files.md)
 - [A long partition leaves a container's busy sessions open for good](long-partition-leaves-sessions-for-good.md)
+- [The box refused images that skopeo gets past or through a mirror](mirror-that-the-box-cannot-use.md)
 - [The kernel's cache of names was billed as a container's memory](name-cache-is-billed-as-memory.md)
 - [One container's unanswered lookups broke its neighbours' DNS](neighbours-lookups-break-dns.md)
 - [A container's program with the file capability NET_RAW could not start](program-marked-net-raw-cannot-start.md)
 - [A registry's renewed password was ignored for ten minutes](renewed-login-is-ignored.md)
 - [A box that shuts down gave an app to a slow taker, though its standing heir had the image](shutdown-waits-for-a-slow-taker.md)
+- [The policy on signatures never saw an image's tag](signature-policy-never-sees-the-tag.md)
 - [One customer's slow registry stopped its neighbours' downloads](slow-registry-darkens-a-neighbour.md)
 - [A registry's redirect had a tag looked up without TLS](tag-is-looked-up-without-tls.md)
 
@@ -463,6 +481,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 **Open**
 
+- [The request id of a failed deploy serves another kind of change](failed-deploys-id-serves-another-change.md)
 - [A job's deploy holds its app until the job ends (open)](hung-jobs-deploy-holds-its-app.md)
 
 **Closed**
@@ -502,11 +521,15 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K83: a failed deploy's event quotes the ready path](K83-failed-deploy-quotes-the-ready-path.md)
 - [A box with `--always-on` repeated a finished job](always-on-box-repeats-a-finished-job.md)
 - [A deploy hid a folder behind a link](deploy-hides-a-folder-behind-a-link.md)
+- [A deploy took a fallback's folder away](deploy-takes-a-fallbacks-folder-away.md)
 - [`apps exec` ran the job, and not the command](exec-runs-the-job-and-not-the-command.md)
+- [A failed deploy did not say that an earlier try's writes stay](failed-deploy-does-not-say-that-writes-stay.md)
 - [A fallback ran without its own folder](fallback-runs-without-its-folder.md)
 - [A job that had finished ran again after a move or a drain](job-runs-again-after-a-move.md)
 - [A job ran for a time that it should have skipped](move-runs-a-time-that-was-skipped.md)
 - [Seed 6100295: a run returns beside an unconfirmed set](seed-6100295-run-returns-beside-an-unconfirmed-set.md)
+- [A server that was given a schedule was taken for a job](server-with-a-schedule-is-taken-for-a-job.md)
+- [A server with a schedule kept a failed version's writes](server-with-a-schedule-keeps-failed-writes.md)
 - [A set version with a bad folder had no fallback](set-with-a-bad-folder-has-no-fallback.md)
 
 ## HTTP
@@ -581,6 +604,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N24: a path that loses only large packets hung a box's requests](N24-narrow-path-hangs-requests.md)
 - [A node whose standard streams are closed has its own files in their place](closed-streams-become-the-programs-files.md)
 - [An app's 202 left after the app had died without the upload](dead-apps-202-is-sent-after-its-death.md)
+- [A program that rewrites a mapped file made replies fail on a slow link](mapped-writer-starves-replies.md)
 - [A reply overtook stores into a mapped file](reply-overtakes-a-mapped-store.md)
 - [Over a slow link, nothing was ever saved](slow-link-saves-nothing.md)
 
@@ -589,6 +613,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [F112: an export with a wildcard over a public suffix cannot be imported](F112-old-export-cannot-be-imported.md)
+- [BusyBox's tar cannot unpack an export that has a file with holes](busybox-cannot-unpack-holes.md)
 
 **Limits**
 
@@ -676,6 +701,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [`apps exec` loses a variable to a flag of its command](exec-loses-a-variable-to-its-commands-flag.md)
 - [`apps exec` of a missing program looks like a call that was cut off](exec-of-a-typo-looks-cut-off.md)
 - [An import under a used request id was confirmed, and dropped](import-with-a-used-id-is-confirmed-and-dropped.md)
+- [The repeat of an interrupted import imported again](repeated-import-acts-twice.md)
 - [Usage misses an import into a sleeping app (fixed)](usage-misses-an-import.md)
 
 ## Stores
@@ -683,6 +709,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [F62: on MinIO, a box that dies while writing the roster stalls every commit](F62-minio-lock-stalls-every-commit.md)
+- [An app waits for ever for an object that the store has archived](archived-object-is-awaited-for-ever.md)
 - [A save can hold a later store into a mapping without an earlier one](save-tears-unconfirmed-stores.md)
 
 **Limits**
@@ -860,6 +887,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N15: a storm of wakes on shared cores never ends](N15-wake-storm-collapses.md)
 - [X7: a repeated restart or move acted twice](X7-repeated-restart-acts-twice.md)
 - [The SQLite example's prepare step held up a drain](example-prepare-holds-a-drain.md)
+- [A late last save held its app's visitors without end](late-save-holds-visitors-for-ever.md)
 - [The logs hide a gap after a change of pool](logs-hide-a-gap-after-a-change-of-pool.md)
 
 ## Leases and failover
@@ -875,6 +903,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K72: a huge fleet with no edge congests the bucket (open)](K72-huge-fleet-with-no-edge-congests-the-bucket.md)
 - [N23: a commit that hangs on one key keeps its slot (partly open)](N23-one-key-hangs.md)
 - [X6: a mistyped `--app` makes a new app](X6-mistyped-app-is-made.md)
+- [A write lease on a mapped file kills the app](file-lease-kills-a-mapped-app.md)
 - [Heirs that die in turn on a long lease miss the 60 s (narrowed)](heirs-die-in-turn-on-a-long-lease.md)
 - [An app that has only just started does not start early (open)](young-run-does-not-start-early.md)
 
@@ -939,3 +968,5 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K62: a stand-in keeps a slot whose apps it may not run](K62-stand-in-keeps-a-slot-dark.md)
 - [K80: a box bills for time without its lease](K80-box-bills-without-its-lease.md)
 - [A box that is cut off keeps its apps' database locks](cut-off-box-keeps-its-database-locks.md)
+- [A dead link takes working connections with it](dead-link-takes-working-connections.md)
+- [Writes that were seen vanished with their new folder](seen-writes-in-a-new-folder-vanish.md)
