@@ -22,9 +22,11 @@ Independent readers went through most changes to existing tests. This page has t
 
 ## What was run
 
-- At 26ff5ee4, and for the last third partly at 4c6ddb56, 75 scripts from the independent tests of 0.7.0 passed. Those are all but the script above, `old-backup-detaches-a-volume`, and `visitors-starve-the-start`.
+- At 26ff5ee4, and for the last third partly at 4c6ddb56, 75 scripts from the independent tests of 0.7.0 passed. `old-backup-detaches-a-volume` passed a little later. That leaves the script above, and `visitors-starve-the-start`.
 - `visitors-starve-the-start` is not fixed. It is the small case of [orphans that never come back under load](../docs/performance.md#containers), X10 and X11, which have no test that is expected to fail.
 - At about the same commit, 300 fresh seeds of the size `files`, from 88100000, and 1,000 small ones, from 88200000, had no failure.
+- Of 200 more seeds of `files`, 914067 failed, for [a bug](bugs/stale-command-replaces-a-lost-volume.md) that is now fixed.
+- Three records of what clients saw, with 24,654 requests and 62 faults at 3a5908bd, broke no promise.
 - Seed 571000473 of `files` fails `DeathKnownIn45`, and looks like K24.
 
 ## Tests that failed once

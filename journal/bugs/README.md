@@ -8,11 +8,11 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | subject | open | limits | closed |
 |---|---|---|---|
 | [Tests and tools](#tests-and-tools) | 0 | 0 | 34 |
-| [Volumes](#volumes) | 6 | 2 | 42 |
+| [Volumes](#volumes) | 6 | 2 | 43 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
 | [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 44 |
 | [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 0 | 43 |
-| [Backups and damage](#backups-and-damage) | 5 | 5 | 99 |
+| [Backups and damage](#backups-and-damage) | 5 | 5 | 100 |
 | [Images and containers](#images-and-containers) | 5 | 0 | 56 |
 | [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 2 | 0 | 45 |
 | [HTTP](#http) | 4 | 3 | 58 |
@@ -116,6 +116,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A lapse killed an app that waited for its volume](short-outage-kills-an-app-that-writes.md)
 - [A snapshot kills an app on a slow link (fixed)](snapshot-kills-an-app-on-a-slow-link.md)
 - [Files with holes overwrote each other in a volume's export](sparse-files-overwrite-each-other-in-an-export.md)
+- [A slow command put an empty volume in place of a lost one](stale-command-replaces-a-lost-volume.md)
 - [A stalled cache disk left an app dark](stalled-disk-strands-an-app.md)
 - [`status` missed full and unsaveable volumes](status-misses-full-and-unsaveable-volumes.md)
 - [A stop lost stores into a volume's mapped file](stop-loses-mapped-pages.md)
@@ -403,6 +404,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [`restore --as` overwrote the living app](restore-as-overwrites-the-living-app.md)
 - [A restored app ran the newer version](restored-app-runs-the-newer-version.md)
 - [An heir serves the files that a restore or an import has replaced (fixed)](restored-app-serves-the-replaced-files.md)
+- [The restore of a deleted app named an empty snapshot as its undo](revived-app-names-an-empty-undo.md)
 - [Seed 5033813: an import starts a forgotten app empty](seed-5033813-import-empties-a-forgotten-app.md)
 - [A sign-up during a restore got another customer's app](sign-up-during-a-restore-gets-another-customers-app.md)
 - [A stale tag matched again after a restore](stale-tag-matches-after-a-restore.md)

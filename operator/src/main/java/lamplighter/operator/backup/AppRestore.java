@@ -85,6 +85,7 @@ public final class AppRestore {
 
     private final Map<String, AppRow> apps = new HashMap<>();
     private final Progress progress;
+    private boolean hadVolume;
     private @Nullable String undo;
 
     /** Reads and checks all that the backup has of the app. */
@@ -191,7 +192,7 @@ public final class AppRestore {
                                 ? Futures.done()
                                 : staged.get()
                                         .finish()
-                                        .thenAccept(id -> undo = id.orElse(null))
+                                        .thenAccept(id -> undo = hadVolume ? id.orElse(null) : null)
                                         .exceptionallyCompose(failure -> {
                                             if (!OperatorException.is(OperatorException.Kind.CONFLICT, failure)) {
                                                 return CompletableFuture.failedFuture(failure);
@@ -217,6 +218,7 @@ public final class AppRestore {
                                 ? completedFuture(Optional.<AppVolume>empty())
                                 : StoredVolumes.takeBackLatest(context, found.roster(), saved.id()))
                         .thenCompose(stored -> {
+                            hadVolume = found.volume() != null || stored.isPresent();
                             if (copy.isEmpty() && stored.isEmpty() && (wanted.isEmpty() || found.volume() == null)) {
                                 return completedFuture(Optional.empty());
                             }

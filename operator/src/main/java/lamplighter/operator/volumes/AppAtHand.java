@@ -1,5 +1,6 @@
 package lamplighter.operator.volumes;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -145,12 +146,21 @@ public final class AppAtHand {
     /** See {@link Heads#edit}. The mark of a volume that this makes is recorded, so that its loss would be seen. */
     public CompletableFuture<?> edit(AppVolume volume, VolumeEdit edit) {
         return new Heads(session, volume)
-                .edit(edit, () -> askOwner(volume, edit))
+                .edit(edit, () -> askOwner(volume, edit).thenCompose(_ -> checkNotLostSince(volume)))
                 .thenCompose(mark -> volume.mark() > 0
                         ? Futures.done()
                         : amend((app, _) ->
                                 Optional.of(new DefinitionEdit.VolumeSaved(app, volume.savedUpTo(mark.sequence())))))
                 .thenCompose(_ -> edit.replaces() ? tellOwnerTheSize() : Futures.done());
+    }
+
+    /** A missing head counts as one that is yet to be made, by a record that may be from before the first opening. */
+    private CompletableFuture<?> checkNotLostSince(AppVolume volume) {
+        return volume.mark() > 0
+                ? Futures.done()
+                : read().thenCompose(found -> new Heads(session, requireNonNullElse(found.volume(), volume))
+                        .read()
+                        .thenApply(Heads::viewOf));
     }
 
     private CompletableFuture<Void> askOwner(AppVolume volume, VolumeEdit edit) {

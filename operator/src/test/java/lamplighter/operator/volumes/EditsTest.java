@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
+import lamplighter.operator.Session;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.hosts.HostChanges;
@@ -79,6 +80,22 @@ class EditsTest extends WithVolumes {
         cluster.volumeEditor = (_, done) -> done.run();
         world.await(commands(SHOP).restore(undo));
         assertThat(Integer.parseInt(text(SHOP))).isBetween(writer.confirmed, writer.confirmed + 1);
+    }
+
+    @Test
+    void aCommandThatBeganBeforeTheFirstOpeningPutsNoEmptyVolumeInPlaceOfALostOne() {
+        AppVolume volume = volumeOf(SHOP);
+        var asFirstRead = new AppVolume(volume.id(), volume.bucket(), 0);
+        String head = new VolumeId(volume.id()).headKey();
+        world.erase(head);
+
+        var snapshot = Session.once(
+                cluster.context,
+                session -> new AppAtHand(session, cluster.changes, SHOP, null)
+                        .edit(asFirstRead, VolumeEdit.taking("manual-1")));
+
+        assertThatThrownBy(() -> world.await(snapshot)).hasMessageContaining("head is missing");
+        assertThat(world.keys(head)).isEmpty();
     }
 
     @Test

@@ -271,6 +271,7 @@ class VolumeBackupTest extends WithVolumes {
 
         AppRestore.Result result = world.await(restoringApp(cluster.context, SHOP, "back"));
 
+        assertThat(result.undo()).as("its volume was deleted with it").isNull();
         assertThat(result.hostnames()).containsExactlyInAnyOrder(SHOP, "shop.ours.example");
         assertThat(result.skipped()).containsExactlyInAnyOrder("sold.example", "www.bought.example");
         assertThat(cluster.routed(SHOP).app().id()).isEqualTo(id);
