@@ -287,7 +287,7 @@ final class DefinitionsHold extends Checker {
                 }
             }
             if (next.version() <= last.version()
-                    || !(successors(app, bases, next.version()).contains(asAsked(next))
+                    || !(successors(app, bases, next.version()).contains(next.pinnedTo(null))
                             || isRollback(app, bases, next))) {
                 throw broken(
                         "%s took %s from %s to %s, which nobody asked for".formatted(writer, app.name(), last, next));
@@ -299,9 +299,10 @@ final class DefinitionsHold extends Checker {
         advance(lineage, versions);
     }
 
-    /** Without what no command's keys say. */
-    private static Definition asAsked(Definition version) {
-        return version.pinnedTo(null).withFoldersProvisional(false);
+    /** Without its digest. Only a set may leave the folders provisional. */
+    private static Stream<Definition> asAsked(Verb verb, Definition version) {
+        return (verb == Verb.SET ? Stream.of(false, true) : Stream.of(false))
+                .map(version.pinnedTo(null)::withFoldersProvisional);
     }
 
     /** Only a new app may lack one, and then the versions that inherit its image. */
@@ -324,7 +325,7 @@ final class DefinitionsHold extends Checker {
         var possible = new LinkedHashSet<Definition>();
         for (DefinitionCommand command : asked.getOrDefault(app.name(), List.of())) {
             bases.stream()
-                    .map(base -> asAsked(base.with(version, command.keys())))
+                    .flatMap(base -> asAsked(command.verb(), base.with(version, command.keys())))
                     .filter(next -> command.verb() != Verb.ROLLBACK
                             && (command.verb() != Verb.DEPLOY
                                     || Release.of(next).starts()))

@@ -159,7 +159,7 @@ public final class ModelKeeper implements Keeper {
         @Override
         public void open(long generation, long floor) {
             isOpening = true;
-            apps.traffic.after(LATE_OPENING, this::failOpening);
+            apps.traffic.after(LATE_OPENING, this::checkOpening);
             order(() -> {
                 reading.cancel();
                 var _ = store.open(
@@ -174,6 +174,15 @@ public final class ModelKeeper implements Keeper {
                             }
                         });
             });
+        }
+
+        /** A wait that ends with no lease is no failed start, since an outage moves nothing. */
+        private void checkOpening() {
+            if (apps.servingLeft().isPositive()) {
+                failOpening();
+            } else if (isOpening && !hasEnded) {
+                apps.traffic.after(LATE_OPENING, this::checkOpening);
+            }
         }
 
         private void failOpening() {

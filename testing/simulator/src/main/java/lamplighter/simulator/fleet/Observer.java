@@ -100,7 +100,7 @@ public interface Observer {
     /** With {@link #fileShown}: the snapshots that the run's opening knew of. */
     default void openingShown(Agent agent, String volume, List<Snapshot> snapshots, long askedAt) {}
 
-    /** A box has waited in vain for 20 s to open that volume, or its keeper has died meanwhile. */
+    /** A box whose lease runs has waited in vain for 20 s to open that volume, or its keeper has died meanwhile. */
     default void openingFailed(String volume) {}
 
     default void committing(RunTenure app, long count) {}
