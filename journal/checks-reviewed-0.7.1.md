@@ -13,6 +13,16 @@ Independent readers went through most changes to existing tests. This page has t
 | The fallback's test in `VolumeKeysTest` | It expects other folders. | A fallback has those with which it has served, and no provisional one. |
 | The shutdown's test in `LostAppsTest` | It looks for the page after the box has started again. | The box keeps its copies on its disk, and no longer reads every page as it stops. |
 
+## Checks of the simulator that allow more
+
+A reader who had not made these changes found each old check wrong, and no fault of the system behind it. That reader tightened the first and the third. No bug was planted to show that the tighter checks fire.
+
+- `BystandersUndisturbed` lets an app move once its volume has failed to open while the box's lease ran, since that is a failed start. It is still looser than the product for a box that rides out, a lease that came back during the wait, and a keeper that dies in an opening ahead. The allowance never expires.
+- It takes no app whose own move is ordered for a bystander of another's. Seed 313 showed that.
+- `DefinitionsHold` lets a set, and nothing else, mark its folders as provisional. It does not judge whether that set should have.
+
+One lead is open. `BystandersUndisturbed` reports a waiting request that `volumes restore` cuts off, of the restored app itself, and nobody has found out whether the check or the box is wrong. `LateSaveTest.soDoesARestore` lets that request end first.
+
 ## Tests whose set-up changed
 
 - The keeper's `LimitsTest` has a heap of 4 MiB, where it had 6.

@@ -10,8 +10,8 @@ On an idle machine the test's first request comes before the box has dialled aga
 
 **Fix.** A control connection that comes while the last seems open also replaces the link. A box's first does not, so an edge's upgrade makes no more handshakes than before.
 
-**Cost.** A box that reaches one edge at two addresses makes one more link as it starts.
+**Cost.** A box that reaches one edge at two addresses loses a sound link whenever it makes either control connection, and its requests may be held for a moment.
 
 **What is left.** A listening box behind a firewall that restarts gives no such sign. A request that is in flight in the moment that its link times out can still get 502.
 
-**Test.** `RouterTest.aDeadLinkThatIsReplacedTakesNoWorkingConnectionWithIt` shows both outcomes. `TunnelTest.twoAddressesOfOneEdgeDoNotOustEachOther` has the port's part.
+**Test.** `RouterTest.aDeadLinkThatIsReplacedTakesNoWorkingConnectionWithIt` shows both outcomes. `TunnelTest.twoAddressesOfOneEdgeDoNotOustEachOther` has the port's part. The simulator does not model this step.
