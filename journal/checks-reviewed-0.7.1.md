@@ -41,7 +41,7 @@ One lead is open. `BystandersUndisturbed` reports a waiting request that `volume
 
 ## Tests that failed once
 
-All were in one full run, on a machine with a load of 150 to 220 on 32 cores.
+All but the last were in one full run, on a machine with a load of 150 to 220 on 32 cores.
 
 | Test | Cause |
 |---|---|
@@ -49,3 +49,4 @@ All were in one full run, on a machine with a load of 150 to 220 on 32 cores.
 | `UpgradeIT` | Its lease, as above. |
 | `SilentBoxIT` | A signal to stop takes effect later than `kill` returns. The test now waits for that. |
 | `AzureIdentityIT` | A command gives the bucket 8 s for its first answer, and the starved process had not had the identity's refusal by then. Nothing was changed. |
+| `VolumeCareIT` | A new bug, which is fixed. An import that cured a lost volume exited 1, because the box reported that volume's loss while the import stopped its app. An import now looks for lost writes only if it keeps an undo snapshot. |

@@ -64,9 +64,13 @@ public final class Replacing {
                 "that request id was used for another archive, so nothing was changed; give each change its own");
     }
 
+    boolean replacesLostVolume() {
+        return !target.equals(present);
+    }
+
     /** Completes with the snapshot of the version that was replaced, unless that was lost. */
     public CompletableFuture<Optional<String>> finish() {
-        if (target.equals(present)) {
+        if (!replacesLostVolume()) {
             return app.edit(present, edit).thenApply(_ -> Optional.of(edit.snapshot()));
         }
         return new Heads(app.session(), target)

@@ -76,7 +76,9 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
                             }
                             taken.add(upload.apply(definition));
                             return Replacing.stage(app, found, volume, taken.getFirst(), id)
-                                    .thenCompose(staged -> watched(app, found, staged::finish))
+                                    .thenCompose(staged -> staged.replacesLostVolume()
+                                            ? staged.finish()
+                                            : watched(app, found, staged::finish))
                                     .thenCompose(undo -> undo.map(CompletableFuture::completedFuture)
                                             .orElseGet(() ->
                                                     taken.getFirst().digest().thenApply(NO_SNAPSHOT::concat)));
@@ -100,7 +102,7 @@ public record VolumeCommands(Context context, HostChanges changes, String name) 
         });
     }
 
-    /** A replacement stops the app first, and the undo snapshot lacks what that stop has lost. */
+    /** A replacement stops the app first, and the undo snapshot lacks what that stop has lost. A lost volume has no such snapshot. */
     private <T> CompletableFuture<T> watched(
             AppAtHand app, AppAtHand.Found found, Supplier<CompletableFuture<T>> replacement) {
         Owner owner = found.binding().owner();
