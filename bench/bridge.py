@@ -9,9 +9,7 @@ from pathlib import Path
 
 # HAProxy finds namespaces only under /run/netns, so it gets a /run of its own.
 START = 'mount -t tmpfs none /run && mkdir /run/netns && ln -s "$1" /run/netns/inside && exec haproxy -db -f "$2"'
-SETTINGS = """global
-  maxconn 5000
-defaults
+SETTINGS = """defaults
   mode tcp
   retries 0
   timeout connect 10s

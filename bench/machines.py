@@ -1,7 +1,7 @@
 """Runs a fleet on separate machines, and records it while you cut their power.
 
 Start `hub` on one machine, and `boxes` or `edge` on each of the others, all with the same AWS_SECRET_ACCESS_KEY.
-The hub runs the store and the drill. Every other machine sends it a datagram 40 times a second, which says what runs
+The hub runs the store, and one drill after another on the same fleet. Every other machine sends it a datagram 40 times a second, which says what runs
 there. The last one to arrive marks the machine's death, so the list of faults writes itself. Nodes listen on
 ports from 3000 up, so use a private network. testing/drill/README.md has the commands.
 """
@@ -21,7 +21,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, nullcontext, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -33,7 +33,7 @@ from testing.drill.client import LAUNCHER, Fleet, FleetError, Node
 STORE_PORT, PULSE_PORT, REGISTRY_PORT, SERVICE_PORT = 3000, 3001, 3002, 3003
 # Only a registry on loopback may speak plain HTTP.
 REGISTRY_ON_BOX = f"127.0.0.1:{REGISTRY_PORT}"
-BOX_MIB, CUT_FOR_S = 3584, 10
+BOX_MIB, CUT_FOR_S, WARM_UP_RPS = 3584, 10, 1000
 CERTIFICATE = "work/store.crt"
 PULSE_S, DEAD_AFTER_S, LONGEST_WAIT_S, MAX_SKEW_S = 0.025, 5, 1800, 600
 
@@ -73,6 +73,38 @@ def outage(text: str) -> Outage:
     if how not in ("pause", "kill"):
         raise ValueError(how)
     return Outage(how == "kill", float(at_s), float(for_s))
+
+
+@dataclass(frozen=True)
+class Run:
+    """One drill. With a `share_of_peak`, it first finds the most that the fleet keeps up with."""
+
+    rps: int
+    share_of_peak: float
+    duration_s: int
+
+
+def run(text: str) -> Run:
+    """Reads RPS:SECONDS or PERCENT%:SECONDS."""
+    rate, seconds = text.split(":")
+    if rate.endswith("%"):
+        return Run(WARM_UP_RPS, float(rate[:-1]) / 100, int(seconds))
+    return Run(int(rate), 0, int(seconds))
+
+
+@dataclass(frozen=True)
+class PowerCut:
+    """Its time counts from its run's time 0."""
+
+    run: int
+    at_s: float
+    for_s: float = CUT_FOR_S
+
+
+def power_cut(text: str) -> PowerCut:
+    """Reads RUN:AT or RUN:AT:SECONDS."""
+    number, *times = text.split(":")
+    return PowerCut(int(number), *map(float, times))
 
 
 def wait_for(what: str, done: Callable[[], bool]) -> None:
@@ -133,7 +165,12 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
 
     def start(node: Node) -> None:
         node.launch(args.launcher)
+        node.exiting().add_done_callback(lambda code: exited(node, code))
         node.answering().result()
+
+    def exited(node: Node, code: Future[int]) -> None:
+        if pulse["up"] and not code.exception():
+            pulse["exits"] = [*pulse["exits"], f"{node.name} exited unasked with code {code.result()}"]
 
     def power_off(node: Node) -> None:
         node.kill("all")
@@ -144,7 +181,7 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
     nodes = [plan(number, name) for number, name in enumerate(skews_s)]
     (args.out / CERTIFICATE).write_bytes(ask(args.hub, "the bucket"))
     # The hub takes a machine's nodes for running while `up` holds.
-    pulse: dict[str, Any] = {"machine": asdict(machine), "skews_s": skews_s, "up": True, "loads": None}
+    pulse: dict[str, Any] = {"machine": asdict(machine), "skews_s": skews_s, "up": True, "loads": None, "exits": []}
     with closing(bridge_to_hub(args, fleet, nodes[0])) if args.containers else nullcontext() as bridge:
         # A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep.
         with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) * 3 // 4)) as pool:
@@ -152,14 +189,14 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
         if args.containers:
             threading.Thread(target=meter, args=(fleet, pulse), daemon=True).start()
         threading.Thread(target=send_pulses, args=(args.hub, pulse), daemon=True).start()
-        for at_s in args.power_cut:
-            at = float(ask(args.hub, "time 0")) + at_s
+        for cut in args.power_cut:
+            at = float(ask(args.hub, f"time 0 of run {cut.run}")) + cut.at_s
             time.sleep(max(0, at - time.time()))
             with ThreadPoolExecutor(len(nodes)) as pool:
                 with bridge.silent() if bridge else nullcontext():
                     pulse["up"] = False
                     list(pool.map(power_off, nodes))
-                    time.sleep(max(0, at + CUT_FOR_S - time.time()))
+                    time.sleep(max(0, at + cut.for_s - time.time()))
                 list(pool.map(start, nodes))
             pulse["up"] = True
         threading.Event().wait()
@@ -191,21 +228,38 @@ class Members:
         return [node for machine in list(self.pulses) if machine.role == role for node in machine.nodes()]
 
     def tell(self, drill: IO[bytes]) -> None:
-        """Gives the drill each note, until it has ended."""
+        """Gives the drill each note, until it has ended or the next drill takes over."""
+        self.notes = notes = queue.SimpleQueue()
+        self._faults.clear()
         skews = {name: 1000 * s for pulse in self.pulses.values() for name, s in pulse["skews_s"].items()}
         self.notes.put({"note": "clocks", "skews_ms": skews})
         with suppress(OSError, ValueError):
             while True:
-                drill.write(json.dumps(self.notes.get()).encode() + b"\n")
+                drill.write(json.dumps(notes.get()).encode() + b"\n")
                 drill.flush()
 
     def meter(self) -> None:
-        """Notes the container boxes' loads each second."""
-        while loads := [pulse["loads"] for pulse in self.pulses.values() if pulse["loads"]]:
+        """Notes the container boxes' loads each second, until the next drill takes over."""
+        notes = self.notes
+        while notes is self.notes and (loads := [pulse["loads"] for pulse in self.pulses.values() if pulse["loads"]]):
             boxes = {name: load for some in loads for name, load in some["boxes"].items()}
             kills = sum(some["kills"] for some in loads)
-            self.notes.put({"note": "box_loads", "at": int(time.time() * 1e6), "boxes": boxes, "kills": kills})
+            notes.put({"note": "box_loads", "at": int(time.time() * 1e6), "boxes": boxes, "kills": kills})
             time.sleep(1)
+
+    def deaths(self) -> list[dict[str, object]]:
+        """The machines that have fallen silent, as faults."""
+        return [
+            {
+                "event": machine.event,
+                "at_ms": int(at * 1000),
+                "do": "power_off",
+                "role": machine.role,
+                "nodes": [node["name"] for node in machine.nodes()],
+            }
+            for machine, at in list(self.last_heard.items())
+            if at < time.time() - DEAD_AFTER_S
+        ]
 
     def _listen(self, address: str) -> None:
         line = socket.socket(type=socket.SOCK_DGRAM)
@@ -220,11 +274,14 @@ class Members:
 
     def _heard(self, machine: Machine, pulse: dict[str, Any]) -> None:
         """A power cut counts from the last pulse before it."""
-        if pulse["up"] != self.pulses.get(machine, pulse)["up"]:
+        before = self.pulses.get(machine, pulse)
+        for what in pulse["exits"][len(before["exits"]) :]:
+            self.notes.put({"note": "trouble", "at": int(time.time() * 1e6), "what": what})
+        if pulse["up"] != before["up"]:
             for name in pulse["skews_s"]:
-                if pulse["up"]:
+                if name in self._faults:
                     self.notes.put({"note": "lifted", "id": self._faults.pop(name), "at": int(time.time() * 1e6)})
-                else:
+                elif not pulse["up"]:
                     self._faults[name] = next(self._fault_ids)
                     self.notes.put(
                         {
@@ -258,10 +315,11 @@ def suffer(store: Node, outages: list[Outage], time_0: float, faults: list[dict[
         faults.append({"event": event, "do": "store_restart", **span})
 
 
-def record(args: argparse.Namespace, fleet: Fleet, store: Node, members: Members) -> list[dict[str, object]]:
-    """Runs the drill, and times the outages and power cuts from its time 0. Returns the outages as faults."""
+def record(args: argparse.Namespace, number: int, fleet: Fleet, store: Node, members: Members) -> Path:
+    """Runs the drill, and times the outages and power cuts from its time 0. Returns the record, with its faults."""
     faults: list[dict[str, object]] = []
-    command = list(map(str, (LAUNCHER, "drill", "--attach", args.out / "attach.json", "--out", args.out / "record")))
+    folder: Path = args.out / f"record-{number}"
+    command = list(map(str, (LAUNCHER, "drill", "--attach", args.out / "attach.json", "--out", folder)))
     pipe = subprocess.PIPE
     with subprocess.Popen(
         command, 0, env=fleet.environment(), stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT
@@ -271,12 +329,16 @@ def record(args: argparse.Namespace, fleet: Fleet, store: Node, members: Members
             print(line, end="", flush=True)
             if found := re.search(r"time 0 is at (\d+) ms", line):
                 time_0 = int(found[1]) / 1000
-                members.answers["time 0"] = str(time_0).encode()
+                members.answers[f"time 0 of run {number}"] = str(time_0).encode()
                 threading.Thread(target=members.meter, daemon=True).start()
-                threading.Thread(target=suffer, args=(store, args.outage, time_0, faults), daemon=True).start()
+                outages = args.outage if number == 1 else []
+                threading.Thread(target=suffer, args=(store, outages, time_0, faults), daemon=True).start()
     if drill.returncode:
         sys.exit("the drill failed")
-    return faults
+    if args.containers:
+        shutil.copy(args.out / "images/profiles.json", folder)
+    (folder / "faults.json").write_text(json.dumps({"faults": [*members.deaths(), *faults]}))
+    return folder
 
 
 def build_images(args: argparse.Namespace, fleet: Fleet, apps: list[str]) -> None:
@@ -289,7 +351,7 @@ def build_images(args: argparse.Namespace, fleet: Fleet, apps: list[str]) -> Non
 
 
 def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
-    """Brings the fleet up, records it, and judges the record."""
+    """Brings the fleet up, and then records and judges each run."""
     out, environment, audit_log = args.out, fleet.environment(), args.out / "audit.jsonl"
 
     def succeeds(*command: object, output: int | None = None) -> bool:
@@ -330,31 +392,17 @@ def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
         "boxes": [{"name": box["name"], "admin": box["admin"]} for box in nodes("box")],
         "hostnames_file": "asked.txt",
         "probe_one_in": args.probe_one_in,
-        "traffic": {"rps": args.rps, "zipf": args.zipf, "write_share": 0.02, **long_requests},
-        "duration_s": args.duration,
         "settings": dict(setting.split("=", 1) for setting in args.set),
         "definitions": "definitions.json" if args.containers else None,
         "notes_on_input": True,
     }
-    (out / "attach.json").write_text(json.dumps(attachment))
-    outages = record(args, fleet, store, members)
-    if args.containers:
-        shutil.copy(out / "images/profiles.json", out / "record")
-
-    faults = [
-        {
-            "event": machine.event,
-            "at_ms": int(at * 1000),
-            "do": "power_off",
-            "role": machine.role,
-            "nodes": [node["name"] for node in machine.nodes()],
-        }
-        for machine, at in list(members.last_heard.items())
-        if at < time.time() - DEAD_AFTER_S
-    ]
-    (out / "record" / "faults.json").write_text(json.dumps({"faults": [*faults, *outages]}))
-    store.terminate()
-    sys.exit(not succeeds(LAUNCHER, "check", out / "record", "--audit-log", audit_log))
+    passed = True
+    for number, one in enumerate(args.runs, start=1):
+        rate = {"rps": one.rps, "share_of_peak": one.share_of_peak}
+        traffic = {"zipf": args.zipf, "write_share": 0.02, **rate, **long_requests}
+        (out / "attach.json").write_text(json.dumps(attachment | {"traffic": traffic, "duration_s": one.duration_s}))
+        passed &= succeeds(LAUNCHER, "check", record(args, number, fleet, store, members), "--audit-log", audit_log)
+    sys.exit(not passed)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -382,18 +430,26 @@ def parse_arguments() -> argparse.Namespace:
         "--power-cut",
         action="append",
         default=[],
-        type=float,
-        metavar="AT",
-        help=f"kills its boxes AT seconds after time 0, and starts empty ones {CUT_FOR_S} s later; repeat it in order",
+        type=power_cut,
+        metavar="RUN:AT[:SECONDS]",
+        help=f"kills its boxes AT seconds into that run, and starts empty ones {CUT_FOR_S} s later; repeat it in order",
     )
     boxes.add_argument("--keep-disks", action="store_true", help="after a power cut, the boxes have their disks")
     hub = roles.add_parser("hub", parents=[common])
     hub.set_defaults(run=run_hub, address=None)
-    for name in ("boxes", "edges", "hostnames", "duration"):
+    for name in ("boxes", "edges", "hostnames"):
         hub.add_argument(f"--{name}", required=True, type=int)
     hub.add_argument("--asked", type=int, help="how many of the hostnames get traffic and probes (all)")
     hub.add_argument("--probe-one-in", type=int, default=1)
-    hub.add_argument("--rps", type=int, default=2000)
+    hub.add_argument(
+        "--run",
+        action="append",
+        required=True,
+        type=run,
+        dest="runs",
+        metavar="RPS|PERCENT%:SECONDS",
+        help="a drill at that rate, or at that share of the fleet's peak; repeat it to keep the fleet for more",
+    )
     hub.add_argument("--zipf", type=float, default=1.1)
     hub.add_argument("--long-requests", type=int, default=0, help="open polls, streams and WebSockets, of each")
     hub.add_argument("--seed", type=int, default=1)
@@ -409,7 +465,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[],
         type=outage,
         metavar="pause|kill:AT:SECONDS",
-        help="stops the store, so many seconds after time 0; give several in order",
+        help="stops the store, so many seconds into the first run; give several in order",
     )
     return parser.parse_args()
 

@@ -3,6 +3,7 @@ package lamplighter.drill.run;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import lamplighter.drill.fleet.Definitions;
@@ -77,6 +78,11 @@ public record AttachedDrill(
                     containerSteps.beforeWarmUp();
                 }
                 observer.warmUp();
+                if (fleet.traffic().shareOfPeak() > 0) {
+                    // Other machines' CPU cannot be read from here.
+                    Note.Peak peak = observer.measurePeak(() -> Duration.ZERO);
+                    ShareOfPeak.send(observer, fleet.traffic().shareOfPeak(), peak, progress);
+                }
                 long start = Time.now() + Observer.LEAD_IN;
                 progress.say("every hostname is bound; time 0 is at " + (start + clock.ahead()) / Time.MILLISECOND
                         + " ms on the store's clock");

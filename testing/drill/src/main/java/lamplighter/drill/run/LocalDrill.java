@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import lamplighter.drill.fleet.ContainerBoxes;
-import lamplighter.drill.fleet.DrillFailure;
 import lamplighter.drill.fleet.Layout;
 import lamplighter.drill.fleet.Machine;
 import lamplighter.drill.fleet.ProcessMeter;
@@ -82,13 +81,9 @@ public record LocalDrill(Path ownLauncher, Path launcher, Layout layout, RecordD
         context.fleet().confineEdges();
         if (atPeak) {
             Note.Peak peak = context.observer().measurePeak(edgeCpuTime);
-            long sustained = context.observer().sustainedRate(peak);
-            if (sustained == 0) {
-                throw new DrillFailure("the edges keep up with no fixed rate near their peak of " + peak.rps());
-            }
+            long sustained = ShareOfPeak.send(
+                    context.observer(), context.scenario().traffic().shareOfPeak(), peak, context.progress());
             context.recorder().note(new Note.Peak(peak.rps(), peak.edgeCores(), sustained));
-            context.progress().say("the edges keep up with %,d requests a second".formatted(sustained));
-            context.observer().setRate(context.scenario().traffic().shareOfPeak() * sustained);
         }
         context.progress().say("warm");
         long start = Time.now() + Observer.LEAD_IN;

@@ -40,7 +40,6 @@ public record Attachment(
         @OrEmpty boolean notesOnInput) {
     public Attachment {
         require(!edges.isEmpty(), "edges must list at least one edge");
-        require(traffic.shareOfPeak() == 0, "traffic.share_of_peak needs a fleet that the drill starts itself");
         inRange("duration_s", durationS, 1, Scenario.LONGEST_S);
         probeOneIn = probeOneIn == 0 ? 1 : probeOneIn;
         inRange("probe_one_in", probeOneIn, 1, 1_000_000);
