@@ -1,9 +1,9 @@
 """Runs a fleet on separate machines, and records it while you cut their power.
 
 Start `hub` on one machine, and `boxes` or `edge` on each of the others, all with the same AWS_SECRET_ACCESS_KEY.
-The hub runs the store, and one drill after another on the same fleet. Every other machine sends it a datagram 40 times a second, which says what runs
-there. The last one to arrive marks the machine's death, so the list of faults writes itself. Nodes listen on
-ports from 3000 up, so use a private network. testing/drill/README.md has the commands.
+The hub runs the store, and one drill after another on the same fleet. Every other machine sends it a datagram 40
+times a second, which says what runs there. The last one to arrive marks the machine's death, so the list of faults
+writes itself. Nodes listen on ports from 3000 up, so use a private network. testing/drill/README.md has the commands.
 """
 
 import argparse
