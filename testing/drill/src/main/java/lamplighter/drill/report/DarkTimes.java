@@ -121,8 +121,11 @@ final class DarkTimes implements Reader {
 
         /** Nothing shows that it came back, and nothing that it did not. */
         private boolean isUnmeasured() {
-            long since = couldBeBackAt();
-            return backAt == Time.NEVER && since + TIME_TO_ASK < run.end() && lastUnservedAt < since;
+            return backAt == Time.NEVER && couldBeSeenBack() && lastUnservedAt < couldBeBackAt();
+        }
+
+        boolean couldBeSeenBack() {
+            return couldBeBackAt() < run.end() - TIME_TO_ASK;
         }
 
         private boolean isFromOwner(Exchange exchange) {

@@ -48,6 +48,7 @@ public record Report(ObjectNode json, String timeline) {
         ObjectNode json = conditions(run);
         json.setAll(Judge.verdict(dir, auditLog, run));
         figures.forEach(some -> some.writeTo(json));
+        OrphansComeBack.judge(run, darkTimes, json);
         return new Report(json, Timeline.draw(run, darkHostnames.bySecond(), bucket.loads()));
     }
 

@@ -43,6 +43,14 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void anOrphanThatIsReboundAndNeverAnswers() throws IOException {
+        Answer heldBack = Answer.failed(503, "held-back");
+        assertThat(brokenBy(ofFailover().ask(50, 50.1, Kind.PROBE, heldBack))).containsExactly("orphans_come_back");
+        assertThat(brokenBy(ofFailover().ask(50, 50.1, Kind.PROBE, heldBack).get(99, "b", 2, 0)))
+                .isEmpty();
+    }
+
+    @Test
     void aClaimThatDoesNotRaiseTheGeneration() throws IOException {
         assertThat(brokenBy(ofQuiet().release(10, "a", 1).claim(11, "b", 2))).isEmpty();
         assertThat(brokenBy(ofQuiet().release(10, "a", 1).claim(11, "b", 1))).containsExactly("generations_only_rise");
