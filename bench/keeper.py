@@ -11,6 +11,7 @@ import os
 import queue
 import random
 import re
+import shutil
 import sqlite3
 import struct
 import subprocess
@@ -19,7 +20,7 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -35,17 +36,22 @@ HANDLES = itertools.count(1)
 
 @dataclass(frozen=True)
 class Store:
-    """`environment` leads commands to it. `folder` is for whatever a benchmark needs on the disk."""
+    """`environment` leads commands to it. It keeps its objects in `disk`. `folder` is for a benchmark's own files."""
 
     listen: Address
     environment: dict[str, str]
     folder: Path
+    disk: Path
 
     def requests(self) -> int:
         """How many it has had."""
+        return int(self.stats()["requests"])
+
+    def stats(self) -> dict[str, Any]:
+        """The counts that testing/store/README.md lists."""
         url = f"http://{self.listen}/_control/stats"
         with urllib.request.urlopen(urllib.request.Request(url, headers={"Authorization": f"Bearer {TOKEN}"})) as reply:
-            return int(json.load(reply)["requests"])
+            return dict(json.load(reply))
 
     def stored_bytes(self, volume: str) -> int:
         """By a listing."""
@@ -64,10 +70,10 @@ class Store:
 class Keeper:
     """One process, with an empty cache."""
 
-    def __init__(self, store: Store) -> None:
-        """Returns once it answers."""
+    def __init__(self, store: Store, launcher: Sequence[str] = (str(LAUNCHER),)) -> None:
+        """Returns once it answers. `launcher` may be another build's."""
         self.store, self.folder = store, Path(tempfile.mkdtemp(dir=store.folder))
-        command = [str(LAUNCHER), "keeper", f"--cache={self.folder / 'cache'}", "--cache-size=8GiB"]
+        command = [*launcher, "keeper", f"--cache={self.folder / 'cache'}", "--cache-size=8GiB"]
         self.process = subprocess.Popen(command, env=store.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.volumes: dict[int, Volume] = {}
         self._sending, self._alive = threading.Lock(), threading.Event()
@@ -120,8 +126,8 @@ class EndedError(Exception):
 class Volume:
     """An open and mounted volume, whose folder is `data`."""
 
-    def __init__(self, keeper: Keeper, name: str, network: str | None = None) -> None:
-        """The packets of that network namespace wait for saves."""
+    def __init__(self, keeper: Keeper, name: str, network: str | None = None, lease_seconds: float = 0) -> None:
+        """The packets of that network namespace wait for saves. It is loaded `lease_seconds` before it is opened."""
         self.keeper, self.name, self.network, self.handle = keeper, name, network, next(HANDLES)
         self._news: queue.Queue[tuple[str, dict[str, Any]]] = queue.Queue()
         self._saved, self._saving, self._has_ended = -1, threading.Condition(), False
@@ -130,6 +136,7 @@ class Volume:
         keeper.volumes[self.handle] = self
         counters = keeper.folder / f"counters{self.handle}"
         keeper.send("Load", handle=self.handle, volume=name, floor=0, counters=str(counters))
+        time.sleep(lease_seconds)
         keeper.send("Open", handle=self.handle, generation=self.handle, floor=0)
         self.mount()
         with counters.open("rb") as file:
@@ -282,8 +289,8 @@ def percentiles(times: list[float]) -> str:
 
 
 @contextmanager
-def isolated_store() -> Iterator[Store]:
-    """First starts this script again, in network and mount namespaces of its own."""
+def isolated_store(copy_of: Path | None = None) -> Iterator[Store]:
+    """First starts this script again, in network and mount namespaces of its own. `copy_of` is an earlier `disk`."""
     isolate()
     if "OWN_MOUNTS" not in os.environ:
         os.execvpe(
@@ -291,7 +298,10 @@ def isolated_store() -> Iterator[Store]:
         )
     with tempfile.TemporaryDirectory() as folder, closing(Fleet(Path(folder, "out"), TOKEN)) as fleet:
         store = Node(fleet, "store", "store", ["--profile=reference"])
+        if copy_of:
+            shutil.copytree(copy_of, store.disk, dirs_exist_ok=True)
         store.launch()
         store.answering().result()
-        subprocess.run([LAUNCHER, "init"], env=fleet.environment(), check=True, stdout=subprocess.DEVNULL)
-        yield Store(store.listen, fleet.environment(), Path(folder))
+        if not copy_of:
+            subprocess.run([LAUNCHER, "init"], env=fleet.environment(), check=True, stdout=subprocess.DEVNULL)
+        yield Store(store.listen, fleet.environment(), Path(folder), store.disk)
