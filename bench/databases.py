@@ -28,7 +28,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from bench.keeper import Keeper, Store, Volume, isolated_store, percentiles, timed
+from bench.keeper import Keeper, Store, Volume, isolated_store, percentiles
 from testing.drill.client import LAUNCHER
 
 NOBODY = 65534
@@ -161,8 +161,8 @@ def postgres(store: Store, options: argparse.Namespace, lines: list[str]) -> Non
         with _box(store, options) as box:
             (data := box.open("postgres")).joinpath("pg").mkdir()
             os.chown(data / "pg", NOBODY, NOBODY)
-            initdb = [programs / "initdb", "-U", "app", "-A", "trust", "--data-checksums", "--locale=C", data / "pg"]
-            subprocess.run(initdb, user=NOBODY, cwd="/", check=True, stdout=subprocess.DEVNULL)
+            initdb = [str(programs / "initdb"), "-U", "app", "-A", "trust", "--data-checksums", "--locale=C"]
+            subprocess.run([*initdb, data / "pg"], user=NOBODY, cwd="/", check=True, stdout=subprocess.DEVNULL)
             with serving(box, data):
                 fill = [str(programs / "pgbench"), *client, "-iq", "-s", str(scale), "postgres"]
                 subprocess.run(fill, check=True, stderr=subprocess.DEVNULL)
@@ -218,7 +218,10 @@ def redis(store: Store, options: argparse.Namespace, lines: list[str]) -> None:
         for key in keys:
             _expect("a set", call(b"set", key, hashlib.shake_128(seed + key).digest(VALUE)), b"+OK")
         with box.costs(costs):
-            saving = timed(lambda: (_expect("the save", call(b"save"), b"+OK"), box.save())) / 1000
+            began = time.perf_counter()
+            _expect("the save", call(b"save"), b"+OK")
+            box.save()
+            saving = time.perf_counter() - began
     with _box(store, options) as box, ExitStack() as stack:
         with box.costs(costs):
             began = time.perf_counter() + options.lease
