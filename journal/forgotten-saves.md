@@ -25,7 +25,9 @@ In 0.7.0 a mark counted only if it came before the opening, and [several ways lo
 | how to use a late mark | verdict |
 |---|---|
 | **The heir remembers the mark that its first opening found** | Kept. It costs no request. It lasts while that box has the app. |
-| The head keeps what each opening found | Not built. It would outlast further moves, but changes the format of every head, and needs a bound. |
+| **The head keeps what its last 16 owners found,** each by a hash of its incarnation | Kept, from format 5 on, since the first [missed a second move](bugs/late-mark-is-missed-after-a-second-move.md). It costs no request, and at most about 130 bytes of a head. |
+| The same by generation | Not built. Marks travel with their incarnation already, and a generation would change every beat, reply and link. |
+| The app's record keeps that | Not built. It would cost a write of the binding after each opening, in every failover. |
 | The box that returns reads the head itself | Not built. One opening hides one lost save from it. |
 
 The heir's own marks are above what it found, and edges, beats and copied disks can bring them back to it. The first design had the edge tell them apart by the binding's generation, and then by its claim.

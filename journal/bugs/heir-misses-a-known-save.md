@@ -24,6 +24,6 @@ and nothing is reported. A power cut is just when a store is most likely to forg
 **Cost.** A failover has no new request or wait. A beat grows by about 25 bytes for each awake app that has written and is not listed. A box whose volumes are being written rewrites `bucket-seen.json` each second, and an
 edge `replies.json` every five. An upgrade in place writes the bindings of the apps whose volumes have changed. These are counted, and were not timed.
 
-**What is left** belongs to [the limit](forgotten-save.md). The heir answers from the older files until the evidence comes. It is compared only with the opening of the box that has the app then, so it can be missed after a second move.
+**What is left** belongs to [the limit](forgotten-save.md). The heir answers from the older files until the evidence comes. A [later fix](late-mark-is-missed-after-a-second-move.md) has it count after a second move too.
 
 **Tests.** In `ForgottenSaveTest`, those from `aBeatTellsTheHeirAfterAPowerCutToo` on. `ReplysMarkTest`, and `GatesTest.theCountersHaveTheMarkOfTheSaveThatTheyShow`.

@@ -42,8 +42,11 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
     final HeardMarks marks = new HeardMarks();
     final VolumeSurvey survey;
     final LostWrites lost;
-    /** Whether a head may name a checkpoint, as from bucket format 5. Any thread may set it. */
+    /** Whether a head may name a checkpoint and its openers, as from bucket format 5. Any thread may set it. */
     volatile boolean canTakeBack;
+
+    /** The one whose lease was last extended, until it is over. Any thread may set it. */
+    volatile @Nullable String incarnation;
 
     private final BoxContext box;
     private final Scheduler traffic;
@@ -99,6 +102,10 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
 
     LoadedVolume inherit(LoadedVolume.Saved saved) {
         return LoadedVolume.inherit(keeper(), saved, traffic);
+    }
+
+    void open(LoadedVolume volume, long generation, AppVolume stored) {
+        volume.open(generation, marks.floorOf(stored), canTakeBack ? incarnation : null);
     }
 
     boolean isRetired() {
@@ -192,8 +199,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
                     && notice.binding().sequence() == sequence - 1
                     && notice.binding().orders().isEmpty()
                     && notice.wasInUse()) {
-                ahead.volume()
-                        .open(notice.generation(), marks.floorOf(ahead.volume().volume()));
+                open(ahead.volume(), notice.generation(), ahead.volume().volume());
             }
         }
     }
@@ -224,6 +230,7 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
         List<Expected> all = List.copyOf(expected.values());
         expected.clear();
         marks.clear();
+        incarnation = null;
         all.forEach(ahead -> ahead.volume().close());
     }
 }

@@ -146,7 +146,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         loaded = volume;
         recorded.wasRead(stored);
         volume.passTo(this);
-        volume.open(tenure.generation(), volumes.marks.floorOf(stored));
+        volumes.open(volume, tenure.generation(), stored);
         volume.awaitOpen(wasOpened -> {
             watchMarks();
             boolean isOpen = wasOpened && volume.isOpen();
@@ -172,7 +172,7 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     private void watchMarks() {
         if (loaded != null && loaded.isOpen()) {
-            volumes.marks.opened(loaded.volume(), tenure.generation(), loaded.found(), markWatcher);
+            volumes.marks.opened(loaded.volume(), tenure.generation(), loaded.found(), loaded.lineage(), markWatcher);
         }
     }
 

@@ -366,8 +366,8 @@ public final class HostedApps implements Apps {
     }
 
     @Override
-    public void anotherOwnerSaved(VolumeMark mark) {
-        traffic.execute(() -> box.volumes.marks.hearOfAnotherOwner(mark));
+    public void anotherOwnerSaved(String incarnation, VolumeMark mark) {
+        traffic.execute(() -> box.volumes.marks.hearOfAnotherOwner(incarnation, mark));
     }
 
     @Override
@@ -533,6 +533,7 @@ public final class HostedApps implements Apps {
     @Override
     public void leaseExtended(String incarnation, LocalTick until) {
         box.leaseEnd = until;
+        box.volumes.incarnation = incarnation;
         guard.leaseExtended(incarnation, until);
     }
 

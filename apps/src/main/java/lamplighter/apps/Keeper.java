@@ -2,7 +2,9 @@ package lamplighter.apps;
 
 import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Lineage;
 import lamplighter.protocol.state.app.VolumeEdit;
+import org.jspecify.annotations.Nullable;
 
 /** What keeps a box's volumes, and mounts them for its runs. All calls, both ways, are on the traffic thread. */
 public interface Keeper {
@@ -27,8 +29,12 @@ public interface Keeper {
     interface Volume {
         int handle();
 
-        /** Shuts out every earlier owner. */
-        void open(long generation, long floor);
+        /**
+         * Shuts out every earlier owner.
+         *
+         * @param incarnation for the head's lineage. Null before bucket format 5.
+         */
+        void open(long generation, long floor, @Nullable String incarnation);
 
         /** It first writes mapped stores back, and is answered by {@link Listener#saved} even if there is nothing to save. */
         void save(long changes);
@@ -83,7 +89,7 @@ public interface Keeper {
     interface Listener {
         void loaded();
 
-        void opened(long mark);
+        void opened(long mark, Lineage lineage);
 
         void mounted();
 

@@ -18,6 +18,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Lineage;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.volume.tree.Quota;
@@ -55,14 +56,15 @@ public final class LoadedVolume {
     /**
      * As an agent passes it to its successor, while it is open. It is a stored format.
      *
-     * @param found null from 0.7.0
+     * @param found null from 0.7.0, like {@code lineage}
      */
     public record Saved(
             int handle,
             AppVolume volume,
             boolean isMounted,
             long lastChanges,
-            @Nullable Long found) {}
+            @Nullable Long found,
+            @Nullable Lineage lineage) {}
 
     /**
      * For a run of a version that has never served.
@@ -134,6 +136,7 @@ public final class LoadedVolume {
     private @Nullable End end;
     private long openedAt;
     private long found;
+    private Lineage lineage = Lineage.NONE;
     private boolean isMounted;
     private Terms nextMount = new Terms(null, null);
     private boolean isProvisional;
@@ -180,11 +183,12 @@ public final class LoadedVolume {
         loaded.isMounted = saved.isMounted();
         loaded.lastChanges = saved.lastChanges();
         loaded.found = requireNonNullElse(saved.found(), saved.volume().mark());
+        loaded.lineage = requireNonNullElse(saved.lineage(), Lineage.NONE);
         return loaded;
     }
 
     Saved save() {
-        return new Saved(handle(), volume, isMounted, lastChanges, found);
+        return new Saved(handle(), volume, isMounted, lastChanges, found, lineage);
     }
 
     /** What its keeper calls it. */
@@ -202,6 +206,10 @@ public final class LoadedVolume {
         return found;
     }
 
+    Lineage lineage() {
+        return lineage;
+    }
+
     /** It covers every change that {@link #isSaved}, though the keeper's word of that save may be on its way. */
     VolumeMark mark() {
         return VolumeMark.of(volume.savedUpTo(kept.mark()));
@@ -213,12 +221,12 @@ public final class LoadedVolume {
     }
 
     /** Does nothing the second time. */
-    void open(long generation, long floor) {
+    void open(long generation, long floor, @Nullable String incarnation) {
         if (state.compareTo(State.OPENING) < 0) {
             state = State.OPENING;
             openedAt = generation;
             volume = volume.savedUpTo(floor);
-            kept.open(generation, volume.mark());
+            kept.open(generation, volume.mark(), incarnation);
         }
     }
 
@@ -564,9 +572,10 @@ public final class LoadedVolume {
         }
 
         @Override
-        public void opened(long mark) {
+        public void opened(long mark, Lineage stored) {
             state = state == State.OPENING ? State.OPEN : state;
             found = mark - 1;
+            lineage = stored;
             saved(mark);
             measure();
         }

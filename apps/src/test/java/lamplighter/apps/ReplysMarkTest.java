@@ -11,7 +11,7 @@ class ReplysMarkTest {
         var box = new TestBox();
         TestKeeper keeper = box.keepVolumes();
         LoadedVolume volume = LoadedVolume.load(keeper, new AppVolume("shop-1", null, 0), box.clock);
-        volume.open(1, 0);
+        volume.open(1, 0, null);
         box.pass(1);
         keeper.loaded.getLast().write();
 

@@ -10,7 +10,9 @@ import java.util.Map;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Lineage;
 import lamplighter.protocol.state.app.VolumeEdit;
+import org.jspecify.annotations.Nullable;
 
 /** A keeper whose bucket holds only each volume's mark. Each request takes 50 ms, and longer while the bucket is away. */
 final class TestKeeper implements Keeper {
@@ -146,14 +148,14 @@ final class TestKeeper implements Keeper {
         }
 
         @Override
-        public void open(long generation, long floor) {
+        public void open(long generation, long floor, @Nullable String incarnation) {
             request("open", () -> {
                 if (marks.getOrDefault(id, 0L) < floor) {
                     end(Cause.STATE_LOST);
                 } else {
                     isOpened = true;
                     saved = isHeld ? saved : 0;
-                    listener.opened(marks.merge(id, 1L, Long::sum));
+                    listener.opened(marks.merge(id, 1L, Long::sum), Lineage.NONE);
                 }
             });
         }

@@ -1,6 +1,7 @@
 package lamplighter.keeper;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import lamplighter.protocol.state.app.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /** What the keeper says of a volume. A mark is {@link lamplighter.volume.Mark#sequence}. */
@@ -19,7 +20,8 @@ public sealed interface FromKeeper {
     /** The tree is in memory. This comes again if the volume was found changed before it was mounted. */
     record Loaded(int handle) implements FromKeeper {}
 
-    record Opened(int handle, long mark) implements FromKeeper {}
+    /** @param lineage null from 0.7.0 */
+    record Opened(int handle, long mark, @Nullable Lineage lineage) implements FromKeeper {}
 
     /** One {@link Unmounted} or the end follows. */
     record Mounted(int handle) implements FromKeeper {}

@@ -182,7 +182,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (!isHeld) {
             startSaver(volume, tree);
         }
-        tell(new FromKeeper.Opened(handle, volume.mark().sequence()));
+        tell(new FromKeeper.Opened(handle, volume.mark().sequence(), volume.lineage()));
         catchUp();
     }
 

@@ -124,7 +124,7 @@ final class Loader {
     private void beginOpening() {
         if (order != null) {
             var lowest = new Mark(Math.max(floor.sequence(), order.floor()));
-            store.open(order.generation(), lowest, seen, leaseRunning, result -> {
+            store.open(order.generation(), order.incarnation(), lowest, seen, leaseRunning, result -> {
                 switch (result) {
                     case OpenResult.Opened opened -> opened(opened.volume());
                     case Ending ending -> listener.end(ending);

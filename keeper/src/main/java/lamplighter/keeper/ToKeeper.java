@@ -33,8 +33,15 @@ public sealed interface ToKeeper {
             String counters,
             @Nullable Integer format) implements ToKeeper {}
 
-    /** @param floor as in {@link Load}, but read after the claim */
-    record Open(int handle, long generation, long floor) implements ForVolume {}
+    /**
+     * @param floor as in {@link Load}, but read after the claim
+     * @param incarnation for the head's lineage. Null before bucket format 5.
+     */
+    record Open(
+            int handle,
+            long generation,
+            long floor,
+            @Nullable String incarnation) implements ForVolume {}
 
     /**
      * @param namespace a file that stands for the mount namespace, such as {@code /proc/PID/ns/mnt}

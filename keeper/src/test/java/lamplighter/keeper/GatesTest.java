@@ -274,7 +274,7 @@ class GatesTest extends WithMachine {
         owner.close();
         bucket.hold(_ -> true);
         TestVolume heir = machine.load("shop", 1);
-        heir.send(new ToKeeper.Open(heir.handle, 1, 1));
+        heir.send(new ToKeeper.Open(heir.handle, 1, 1, null));
         heir.askToMount();
         heir.status();
 
@@ -298,7 +298,7 @@ class GatesTest extends WithMachine {
         owner.run("echo new >a");
         owner.gate();
 
-        early.send(new ToKeeper.Open(early.handle, 1, 0));
+        early.send(new ToKeeper.Open(early.handle, 1, 0, null));
 
         assertThat(early.end().cause()).isEqualTo(Cause.OUTDATED);
         assertThat(standby.open().mount().run("cat *")).isEqualTo("new");

@@ -82,7 +82,7 @@ final class TestVolume {
     }
 
     TestVolume open() {
-        send(new ToKeeper.Open(handle, 1, 0));
+        send(new ToKeeper.Open(handle, 1, 0, null));
         next(FromKeeper.Opened.class);
         return this;
     }

@@ -154,6 +154,7 @@ final class Draft {
                 last.generation(),
                 last.opening(),
                 last.token(),
+                last.lineage(),
                 last.mark().next(),
                 last.madeAt().epochMillis() == 0 ? now : last.madeAt(),
                 serial,

@@ -89,7 +89,8 @@ final class Editing {
                             .openedAs(
                                     opening,
                                     seen.head().generation(),
-                                    store.context().random().nextLong());
+                                    store.context().random().nextLong(),
+                                    seen.head().lineage());
                     var made = new ArrayList<StoredObject>();
                     var draft = new Draft(opened, inBase, made::add);
                     String refusal = kept == null

@@ -9,6 +9,7 @@ import lamplighter.protocol.kernel.packed.Packer;
 import lamplighter.protocol.kernel.packed.Unpacker;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ record Head(
         long generation,
         int opening,
         long token,
+        Lineage lineage,
         Mark mark,
         StoreTime madeAt,
         int serial,
@@ -39,23 +41,38 @@ record Head(
         List<StoredObject> carried) {
     /** What the first opening follows. It is never stored. */
     static final Head NONE = new Head(
-            0, 0, 0, Mark.NEW, new StoreTime(0), 0, Manifest.EMPTY, List.of(), null, List.of(), new byte[0], List.of());
+            0,
+            0,
+            0,
+            Lineage.NONE,
+            Mark.NEW,
+            new StoreTime(0),
+            0,
+            Manifest.EMPTY,
+            List.of(),
+            null,
+            List.of(),
+            new byte[0],
+            List.of());
 
     private static final int FORMAT = 1;
 
-    /** Only in bucket format 5, since an older release must not open such a head as it is. */
-    private static final int WITH_CHECKPOINT = 2;
+    // Each is added to the format only in bucket format 5, since an older release cannot open such a head.
+    private static final int WITH_CHECKPOINT = 1;
+    private static final int WITH_LINEAGE = 2;
 
-    Head openedBy(long newGeneration, long newToken) {
-        return openedAs(Math.incrementExact(opening), newGeneration, newToken);
+    Head openedBy(long newGeneration, @Nullable String incarnation, long newToken) {
+        return openedAs(
+                Math.incrementExact(opening), newGeneration, newToken, lineage.openedBy(incarnation, mark.sequence()));
     }
 
     /** With no checkpoint. Whoever opens a head that has one must deal with that first. */
-    Head openedAs(int newOpening, long newGeneration, long newToken) {
+    Head openedAs(int newOpening, long newGeneration, long newToken, Lineage newLineage) {
         return new Head(
                 newGeneration,
                 newOpening,
                 newToken,
+                newLineage,
                 mark.next(),
                 madeAt,
                 0,
@@ -71,12 +88,36 @@ record Head(
     Head takenBack(long newToken) {
         int next = Math.incrementExact(opening);
         return new Head(
-                generation, next, newToken, mark, madeAt, 0, manifest, snapshots, checkpoint, hot, root, carried);
+                generation,
+                next,
+                newToken,
+                lineage,
+                mark,
+                madeAt,
+                0,
+                manifest,
+                snapshots,
+                checkpoint,
+                hot,
+                root,
+                carried);
     }
 
     Head carrying(List<StoredObject> objects) {
         return new Head(
-                generation, opening, token, mark, madeAt, serial, manifest, snapshots, checkpoint, hot, root, objects);
+                generation,
+                opening,
+                token,
+                lineage,
+                mark,
+                madeAt,
+                serial,
+                manifest,
+                snapshots,
+                checkpoint,
+                hot,
+                root,
+                objects);
     }
 
     /** Of its own opening, what has another token is the upload that it has put in place, or a rival's that has lost. */
@@ -91,9 +132,17 @@ record Head(
 
     byte[] encode(VolumeId volume) {
         var out = new Packer();
-        out.number(checkpoint == null ? FORMAT : WITH_CHECKPOINT);
+        boolean hasLineage = !lineage.equals(Lineage.NONE);
+        out.number(FORMAT + (checkpoint == null ? 0 : WITH_CHECKPOINT) + (hasLineage ? WITH_LINEAGE : 0));
         if (checkpoint != null) {
             out.name(checkpoint);
+        }
+        if (hasLineage) {
+            out.number(lineage.openers().size());
+            for (Lineage.Opener opener : lineage.openers()) {
+                out.fixed(opener.name(), Integer.BYTES);
+                out.number(opener.found());
+            }
         }
         out.name(volume.value());
         out.number(generation);
@@ -159,11 +208,16 @@ record Head(
     }
 
     private static Head unpack(VolumeId volume, Unpacker in) throws Unreadable {
-        long format = in.number();
-        if (format != FORMAT && format != WITH_CHECKPOINT) {
+        long extras = in.number() - FORMAT;
+        if ((extras & ~(WITH_CHECKPOINT | WITH_LINEAGE)) != 0) {
             throw new Unreadable(volume, "was written by a newer release");
         }
-        String checkpoint = format == WITH_CHECKPOINT ? in.name() : null;
+        String checkpoint = (extras & WITH_CHECKPOINT) != 0 ? in.name() : null;
+        List<Lineage.Opener> openers = new ArrayList<>();
+        for (int left = (extras & WITH_LINEAGE) != 0 ? in.smallNumber() : 0; left > 0; left--) {
+            openers.add(
+                    new Lineage.Opener(ByteBuffer.wrap(in.bytes(Integer.BYTES)).getInt(), in.number()));
+        }
         if (!in.name().equals(volume.value())) {
             throw new Unreadable(volume, "is that of another volume");
         }
@@ -191,6 +245,7 @@ record Head(
                 generation,
                 opening,
                 token,
+                new Lineage(List.copyOf(openers)),
                 mark,
                 madeAt,
                 serial,

@@ -25,6 +25,7 @@ final class Opening {
     private final Scope scope;
     private final VolumeStore scoped;
     private final long generation;
+    private final @Nullable String incarnation;
     private final @Nullable View seen;
     private final BooleanSupplier leaseRunning;
     private final Consumer<OpenResult> reply;
@@ -32,11 +33,13 @@ final class Opening {
     Opening(
             VolumeStore store,
             long generation,
+            @Nullable String incarnation,
             @Nullable View seen,
             BooleanSupplier leaseRunning,
             Consumer<OpenResult> reply) {
         this.store = store;
         this.generation = generation;
+        this.incarnation = incarnation;
         this.seen = seen;
         this.leaseRunning = leaseRunning;
         this.reply = reply;
@@ -112,7 +115,8 @@ final class Opening {
 
         Attempt(View view) {
             this.view = view;
-            head = view.head().openedBy(generation, scope.context().random().nextLong());
+            head = view.head()
+                    .openedBy(generation, incarnation, scope.context().random().nextLong());
         }
 
         void start() {

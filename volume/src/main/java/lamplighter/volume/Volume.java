@@ -17,6 +17,7 @@ import lamplighter.protocol.kernel.bucket.Write;
 import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.Lineage;
 import lamplighter.protocol.state.app.VolumeEdit;
 import org.jspecify.annotations.Nullable;
 
@@ -242,6 +243,10 @@ public final class Volume implements Version {
     /** That of the last acknowledged head, like {@link #root}, {@link #hot} and {@link #snapshots}. */
     public Mark mark() {
         return acknowledged.mark();
+    }
+
+    public Lineage lineage() {
+        return acknowledged.lineage();
     }
 
     @Override

@@ -47,16 +47,18 @@ public record VolumeStore(Context context, VolumeId id) {
      * Becomes the owner, and shuts out every earlier one. With {@link Mark#NEW}, it creates the volume if there is none.
      *
      * @param generation the app's. A volume that a higher one has opened is not opened.
+     * @param incarnation the opener's, for the head's lineage. Null before bucket format 5.
      * @param seen an earlier read, which saves a round trip if it is still true. Its objects may be fetched meanwhile.
      * @param leaseRunning asked before each write of the head, now and in every save
      */
     public Scheduler.Timer open(
             long generation,
+            @Nullable String incarnation,
             Mark floor,
             @Nullable View seen,
             BooleanSupplier leaseRunning,
             Consumer<OpenResult> reply) {
-        return new Opening(this, generation, seen, leaseRunning, reply).start(floor);
+        return new Opening(this, generation, incarnation, seen, leaseRunning, reply).start(floor);
     }
 
     /**

@@ -77,7 +77,7 @@ class OpeningTest {
 
     @Test
     void anotherVolumesHeadIsNotOpened() {
-        yard.world.store(ID.headKey(), Head.NONE.openedBy(1, 7).encode(new VolumeId("blog")));
+        yard.world.store(ID.headKey(), Head.NONE.openedBy(1, null, 7).encode(new VolumeId("blog")));
 
         assertThat(yard.tryOpen(2, Mark.NEW, null))
                 .isEqualTo(new Ending.StateLost("volumes/shop/head is that of another volume"));

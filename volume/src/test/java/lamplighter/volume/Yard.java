@@ -82,12 +82,12 @@ final class Yard {
     }
 
     OpenResult tryOpen(long generation, Mark floor, View seen) {
-        return await(reply -> store().open(generation, floor, seen, () -> leaseRunning, reply));
+        return await(reply -> store().open(generation, null, floor, seen, () -> leaseRunning, reply));
     }
 
     Volume open(Context context, long generation) {
-        OpenResult result = await(
-                reply -> new VolumeStore(context, ID).open(generation, Mark.NEW, null, () -> leaseRunning, reply));
+        OpenResult result = await(reply ->
+                new VolumeStore(context, ID).open(generation, null, Mark.NEW, null, () -> leaseRunning, reply));
         return ((OpenResult.Opened) result).volume();
     }
 

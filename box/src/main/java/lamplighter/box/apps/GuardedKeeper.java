@@ -1,5 +1,7 @@
 package lamplighter.box.apps;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.function.Consumer;
 import lamplighter.apps.Keeper;
 import lamplighter.keeper.Counters;
@@ -7,8 +9,10 @@ import lamplighter.keeper.FromKeeper;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.kernel.time.Waits;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Lineage;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.runner.volumes.KeeperLink;
+import org.jspecify.annotations.Nullable;
 
 /** The keeper's process, which the guard runs. */
 record GuardedKeeper(KeeperLink link) implements Keeper {
@@ -63,7 +67,8 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
             }
             switch (news) {
                 case FromKeeper.Loaded _ -> listener.loaded();
-                case FromKeeper.Opened opened -> listener.opened(opened.mark());
+                case FromKeeper.Opened opened ->
+                    listener.opened(opened.mark(), requireNonNullElse(opened.lineage(), Lineage.NONE));
                 case FromKeeper.Mounted _ -> listener.mounted();
                 case FromKeeper.Unmounted unmounted -> listener.unmounted(unmounted.changes());
                 case FromKeeper.Saved saved -> listener.saved(saved.mark());
@@ -94,8 +99,8 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         }
 
         @Override
-        public void open(long generation, long floor) {
-            link.send(new ToKeeper.Open(handle, generation, floor));
+        public void open(long generation, long floor, @Nullable String incarnation) {
+            link.send(new ToKeeper.Open(handle, generation, floor, incarnation));
         }
 
         @Override

@@ -3,7 +3,9 @@ package lamplighter.box.apps;
 import java.util.concurrent.Executor;
 import lamplighter.apps.Keeper;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Lineage;
 import lamplighter.protocol.state.app.VolumeEdit;
+import org.jspecify.annotations.Nullable;
 
 /** Its volumes open at once, and never save what the test says was written. */
 final class UnsavingKeeper implements Keeper {
@@ -25,8 +27,8 @@ final class UnsavingKeeper implements Keeper {
             }
 
             @Override
-            public void open(long generation, long floor) {
-                traffic.execute(() -> listener.opened(floor));
+            public void open(long generation, long floor, @Nullable String incarnation) {
+                traffic.execute(() -> listener.opened(floor, Lineage.NONE));
             }
 
             @Override

@@ -130,7 +130,7 @@ final class VolumeBox implements AutoCloseable {
 
     Volume open(String name) {
         var volume = new Volume(name);
-        volume.send(new ToKeeper.Open(volume.handle, 1, 0));
+        volume.send(new ToKeeper.Open(volume.handle, 1, 0, null));
         volume.await(FromKeeper.Opened.class, _ -> true);
         return volume;
     }

@@ -82,7 +82,7 @@ abstract class WithVolumes {
             var opened = new CompletableFuture<OpenResult>();
             Index read = copyOf(cluster, app).soundIndex();
             VolumeStore.of(world.context("keeper"), volumeOf(app))
-                    .open(1, Mark.NEW, null, () -> true, opened::complete);
+                    .open(1, null, Mark.NEW, null, () -> true, opened::complete);
             volume = ((OpenResult.Opened) world.await(opened)).volume();
             index = read;
             index.tree().setQuota(Quota.of(1 << 30));

@@ -21,7 +21,7 @@ class KeeperLinkTest {
 
     @Test
     void aVolumeCountsFromItsMountToItsLastSave() {
-        link.received(new FromKeeper.Opened(handle, 2));
+        link.received(new FromKeeper.Opened(handle, 2, null));
         link.received(new FromKeeper.Mounted(handle));
         assertThat(link.isIdle()).isFalse();
 
@@ -35,7 +35,7 @@ class KeeperLinkTest {
 
     @Test
     void soDoesOneThatAnEarlierAgentHadMounted() {
-        link.received(new FromKeeper.Opened(handle, 2));
+        link.received(new FromKeeper.Opened(handle, 2, null));
         KeeperLink next = newLink();
 
         next.restore(link.save());
@@ -46,9 +46,9 @@ class KeeperLinkTest {
 
     @Test
     void anOpeningAndASnapshotAreAwaitedAndTheVolumeThenEndsAsClosed() {
-        link.send(new ToKeeper.Open(handle, 1, 1));
+        link.send(new ToKeeper.Open(handle, 1, 1, null));
         assertThat(link.isIdle()).isFalse();
-        link.received(new FromKeeper.Opened(handle, 2));
+        link.received(new FromKeeper.Opened(handle, 2, null));
         link.send(new ToKeeper.Edit(handle, VolumeEdit.taking("deploy-2")));
         assertThat(link.isIdle()).isFalse();
         link.received(new FromKeeper.Edited(handle, "deploy-2"));

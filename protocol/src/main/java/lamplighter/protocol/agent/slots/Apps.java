@@ -226,8 +226,8 @@ public interface Apps {
     /** An earlier owner has saved that volume so far. It comes before the opening, or is of no use. */
     default void volumeWasSaved(VolumeMark mark) {}
 
-    /** The same for a save that is known not to be this incarnation's. So it counts against an opening that has been made, too. */
-    default void anotherOwnerSaved(VolumeMark mark) {}
+    /** The same for a save of another incarnation than this one. So it counts against an opening that has been made, too. */
+    default void anotherOwnerSaved(String incarnation, VolumeMark mark) {}
 
     /** All the apps that have a {@linkplain AppLoad#saved mark} to tell of, whether or not they are worth listing. */
     default List<AppLoad> savingApps() {

@@ -72,7 +72,10 @@ public final class SaveEvidence {
 
     /** From a beat, an edge or a box. */
     public void hear(List<Saves> told) {
-        told.stream().filter(this::counts).flatMap(Saves::marks).forEach(ownership.apps()::anotherOwnerSaved);
+        told.stream()
+                .filter(this::counts)
+                .forEach(saves ->
+                        saves.marks().forEach(mark -> ownership.apps().anotherOwnerSaved(saves.incarnation(), mark)));
     }
 
     /** This incarnation's own marks lie above what its opening found, and a copy of its disk or an edge may bring them back. */

@@ -157,13 +157,14 @@ public final class ModelKeeper implements Keeper {
         }
 
         @Override
-        public void open(long generation, long floor) {
+        public void open(long generation, long floor, @Nullable String incarnation) {
             isOpening = true;
             apps.traffic.after(LATE_OPENING, this::checkOpening);
             order(() -> {
                 reading.cancel();
                 var _ = store.open(
                         generation,
+                        incarnation,
                         new Mark(floor),
                         view,
                         () -> apps.servingLeft().isPositive(),
@@ -204,7 +205,7 @@ public final class ModelKeeper implements Keeper {
             long mark = volume.mark().sequence();
             tell(listener -> {
                 isOpening = false;
-                listener.opened(mark);
+                listener.opened(mark, volume.lineage());
             });
             makeEdits();
         }

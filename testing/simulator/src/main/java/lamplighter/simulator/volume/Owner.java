@@ -69,7 +69,7 @@ final class Owner extends Actor implements Contents {
         process.execute(() -> {
             Mark floor = site.floor;
             View early = seen;
-            store.open(generation, floor, early, lease, hearing("an opening", result -> {
+            store.open(generation, null, floor, early, lease, hearing("an opening", result -> {
                 if (result instanceof OpenResult.Opened opened) {
                     site.count(
                             early == null

@@ -17,7 +17,6 @@ import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.RunFiles;
 import lamplighter.simulator.fleet.SimulatedFleet;
-import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import lamplighter.simulator.store.StoredObject;
 import lamplighter.volume.VolumeId;
 import org.junit.jupiter.api.Test;
@@ -146,7 +145,6 @@ class ForgottenSaveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/late-mark-is-missed-after-a-second-move.md", withExceptions = Gap.class)
     void evenIfTheAppHasMovedOnFromThatHeir() {
         BoxMachine owner = forgetASave();
         owner.uplink().delayRequests("put beats/", FOR_GOOD, seconds(4));
@@ -162,12 +160,7 @@ class ForgottenSaveTest extends Incident {
 
         owner.start();
 
-        try {
-            assertRefused();
-        } catch (Violation e) {
-            assertThat(e).hasMessageContaining("lacks the confirmed write");
-            throw new Gap("an app is refused once a box tells of a save that its volume lacks");
-        }
+        assertRefused();
     }
 
     @Test
