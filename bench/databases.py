@@ -18,6 +18,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -28,7 +29,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from bench.keeper import Keeper, Store, Volume, isolated_store, percentiles
+from bench.keeper import SIGNING, Keeper, Store, Volume, isolated_store, percentiles
 from testing.drill.client import LAUNCHER
 
 NOBODY = 65534
@@ -233,6 +234,20 @@ def redis(store: Store, options: argparse.Namespace, lines: list[str]) -> None:
     lines.append(f"redis, cold start: {loading:.1f} s {costs[1]}")
 
 
+def _fetch_rate(store: Store, options: argparse.Namespace) -> float:
+    """In MB a second, of up to 1,000 of the volume's objects. A stalled get is given up, as the keeper would."""
+    endpoint = store.environment["LAMPLIGHTER_ENDPOINT"]
+    keys = list(store.sizes("reads"))[:1000]
+    command = ["curl", "-s", "--parallel", "--parallel-immediate", "--parallel-max", "16", "--max-time", "1", *SIGNING]
+    command += ["--cacert", store.environment["AWS_CA_BUNDLE"], "-w", "%{size_download}\\n", "--config", "-"]
+    urls = "".join(f"url={endpoint}/drill/{key}\noutput=/dev/null\n" for key in keys)
+    began = time.perf_counter()
+    sizes = subprocess.run(
+        [*_pinned(options), *command], input=urls, text=True, capture_output=True, check=False
+    ).stdout
+    return sum(map(int, sizes.split())) / 1e6 / (time.perf_counter() - began)
+
+
 def reads(store: Store, options: argparse.Namespace, lines: list[str]) -> None:
     """An eighth of the pages have been rewritten. Each count of readers has a cold keeper."""
 
@@ -254,19 +269,28 @@ def reads(store: Store, options: argparse.Namespace, lines: list[str]) -> None:
     pages, listed = _prepared(options, store, write)
     rewritten = set(listed)
 
-    def read(file: int, number: int) -> float:
-        began = time.perf_counter()
-        found = os.pread(file, PAGE, number * PAGE)
-        took = 1000 * (time.perf_counter() - began)
-        _expect(f"page {number}", found, page(number, is_rewritten=number in rewritten))
-        return took
+    def read(file: int, numbers: list[int]) -> list[float]:
+        if options.cores:
+            subprocess.run(
+                ["taskset", "-pc", options.cores, str(threading.get_native_id())], stdout=subprocess.DEVNULL, check=True
+            )
+        times = []
+        for number in numbers:
+            began = time.perf_counter()
+            found = os.pread(file, PAGE, number * PAGE)
+            times.append(1000 * (time.perf_counter() - began))
+            _expect(f"page {number}", found, page(number, is_rewritten=number in rewritten))
+        return times
 
+    _fetch_rate(store, options)  # The store's own code has to warm up.
+    lines.append(f"the store alone, to curl on the box's cores, 16 at a time: {_fetch_rate(store, options):.0f} MB/s")
     for readers in options.readers:
-        costs = list[str]()
+        costs, numbers = list[str](), random.sample(range(pages), pages // 16)
         with _box(store, options) as box, ThreadPoolExecutor(readers) as pool, box.costs(costs):
             began = time.perf_counter() + options.lease
             with (box.open("reads", options.lease) / "file").open("rb") as file:
-                times = list(pool.map(partial(read, file.fileno()), random.sample(range(pages), pages // 16)))
+                shares = [numbers[first::readers] for first in range(readers)]
+                times = [each for share in pool.map(partial(read, file.fileno()), shares) for each in share]
             took = time.perf_counter() - began
         rate = f"{pages * PAGE / 1e6 / took:.0f} MB/s, {took:.1f} s, each {percentiles(times)}"
         lines.append(f"reads of {pages * PAGE / 1e6:.0f} MB, {readers} at a time: {rate} {costs[0]}")

@@ -29,6 +29,14 @@ from typing import Any
 from testing.drill.client import LAUNCHER, Address, Fleet, Node, isolate
 
 TOKEN = "bench"
+SIGNING = [
+    "--aws-sigv4",
+    "aws:amz:us-east-1:s3",
+    "-u",
+    f"drill:{TOKEN}",
+    "-H",
+    "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+]
 FOREVER = 2**62
 ROWS_PER_MIB = 1024
 HANDLES = itertools.count(1)
@@ -55,16 +63,18 @@ class Store:
 
     def stored_bytes(self, volume: str) -> int:
         """By a listing."""
+        return sum(self.sizes(volume).values())
+
+    def sizes(self, volume: str) -> dict[str, int]:
+        """Of its objects, by their keys."""
         sizes: dict[str, int] = {}
-        signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "-u", f"drill:{TOKEN}"]
-        signing += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
         while True:
             query = f"list-type=2&prefix=volumes/{volume}/&start-after={max(sizes, default='a')}".replace("/", "%2F")
-            command = ["curl", "-sSf", "--retry", "5", "--retry-all-errors", *signing]
+            command = ["curl", "-sSf", "--retry", "5", "--retry-all-errors", *SIGNING]
             page = subprocess.check_output([*command, f"http://{self.listen}/drill?{query}"], text=True)
             sizes |= {key: int(size) for key, size in re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", page)}
             if "<IsTruncated>true" not in page:
-                return sum(sizes.values())
+                return sizes
 
 
 class Keeper:

@@ -146,7 +146,7 @@ final class Loader {
 
     private void load(Version version) {
         byte[] wanted = version.root();
-        var reader = new VolumeObjects(version, shelf, this::failed);
+        var reader = new VolumeObjects(store.context(), version, shelf, this::failed);
         root = wanted;
         objects = reader;
         try {

@@ -6,6 +6,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import lamplighter.keeper.fuse.Backing;
 import lamplighter.keeper.fuse.Delays;
@@ -158,7 +159,12 @@ final class Mounting implements Backing {
 
     @Override
     public void prefetch(Collection<ObjectId> objects) {
-        loaded.objects().prefetch(objects);
+        loaded.objects().readAhead(objects);
+    }
+
+    @Override
+    public void missed(Iterator<ObjectId> neighbours) {
+        loaded.objects().missed(neighbours);
     }
 
     @Override

@@ -4,14 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import lamplighter.keeper.cache.Shelf;
+import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.volume.FetchResult;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
@@ -23,29 +24,26 @@ import lamplighter.volume.tree.Piece;
  * is copied straight from memory, so reads go on when nothing can be cached.
  */
 final class VolumeObjects {
-    /** Half of what a volume may download at once, so that a read which somebody waits for never queues behind these. */
-    private static final int MOST_PREFETCHES = 8;
-
-    private static final int MOST_PLANNED = 256;
-
+    private final Context context;
     private final Shelf shelf;
     private final Consumer<FetchResult> failed;
-    private final Map<ObjectId, List<Consumer<StoredObject>>> fetching = new HashMap<>();
-    private final SequencedSet<ObjectId> planned = new LinkedHashSet<>();
+    private final Map<ObjectId, Fetch> fetching = new HashMap<>();
+    private final Prefetches prefetches;
     private Version source;
-    private int prefetches;
-
-    /** It falls to one whenever a read needs an object that was not planned, since guesses would then take that read's CPU and bandwidth. */
-    private int mostPrefetches = MOST_PREFETCHES;
-
-    private int unplannedFetches;
     private boolean isClosed;
 
+    private static final class Fetch {
+        final List<Consumer<StoredObject>> replies = new ArrayList<>();
+        boolean isDropped;
+    }
+
     /** @param failed told once of an object that cannot be had. Nothing is answered after that. */
-    VolumeObjects(Version source, Shelf shelf, Consumer<FetchResult> failed) {
+    VolumeObjects(Context context, Version source, Shelf shelf, Consumer<FetchResult> failed) {
+        this.context = context;
         this.source = source;
         this.shelf = shelf;
         this.failed = failed;
+        prefetches = new Prefetches(context, id -> !fetching.containsKey(id) && !shelf.has(id), shelf::hasRoom);
     }
 
     /** For when the view has become the opened volume. */
@@ -85,12 +83,19 @@ final class VolumeObjects {
         fetch(fillFromCache(pieces, out), out, () -> reply.accept(out.array()));
     }
 
-    /** These go before those that were planned earlier, the last of which are given up at the bound. */
-    void prefetch(Collection<ObjectId> objects) {
-        List.copyOf(objects).reversed().forEach(planned::addFirst);
-        while (planned.size() > MOST_PLANNED) {
-            planned.removeLast();
-        }
+    /** What the last run used. */
+    void prefetch(Collection<ObjectId> hot) {
+        prefetches.addHot(hot);
+        prefetchNext();
+    }
+
+    void readAhead(Collection<ObjectId> objects) {
+        prefetches.addAhead(objects);
+        prefetchNext();
+    }
+
+    void missed(Iterator<ObjectId> neighbours) {
+        prefetches.missed(neighbours);
         prefetchNext();
     }
 
@@ -99,8 +104,12 @@ final class VolumeObjects {
     }
 
     void dropped(ObjectId object) {
-        planned.remove(object);
+        prefetches.remove(object);
         shelf.remove(object);
+        Fetch fetch = fetching.get(object);
+        if (fetch != null) {
+            fetch.isDropped = true;
+        }
     }
 
     void close() {
@@ -108,52 +117,47 @@ final class VolumeObjects {
     }
 
     private void prefetchNext() {
-        while (!isClosed && prefetches < mostPrefetches && !planned.isEmpty()) {
-            ObjectId next = planned.removeFirst();
-            if (!shelf.has(next) && !fetching.containsKey(next)) {
-                prefetches++;
-                fetching.put(next, new ArrayList<>());
-                ask(next, true);
+        while (!isClosed) {
+            ObjectId next = prefetches.next();
+            if (next == null) {
+                return;
             }
+            LocalTick began = context.now();
+            fetching.put(next, new Fetch());
+            ask(next, () -> prefetches.fetched(next, context.now().since(began)));
         }
     }
 
     private void fetch(ObjectId id, Consumer<StoredObject> reply) {
         boolean isFirst = !fetching.containsKey(id);
-        fetching.computeIfAbsent(id, _ -> new ArrayList<>()).add(reply);
+        fetching.computeIfAbsent(id, _ -> new Fetch()).replies.add(reply);
         if (isFirst) {
-            if (!planned.remove(id)) {
-                mostPrefetches = 1;
-                unplannedFetches++;
-                fetch(id, _ -> unplannedFetches--);
-            }
-            ask(id, false);
+            ask(id, prefetches.demanded(id));
         }
     }
 
-    private void ask(ObjectId id, boolean isPrefetch) {
+    private void ask(ObjectId id, Runnable done) {
         Version asked = source;
         asked.fetch(id, result -> {
             if (isClosed) {
                 return;
             }
             if (result instanceof FetchResult.Outdated && !asked.equals(source)) {
-                ask(id, isPrefetch);
+                ask(id, done);
                 return;
             }
-            List<Consumer<StoredObject>> replies = Objects.requireNonNull(fetching.remove(id));
+            Fetch fetch = Objects.requireNonNull(fetching.remove(id));
             if (result instanceof FetchResult.Fetched(StoredObject object)) {
-                shelf.put(object);
-                replies.forEach(reply -> reply.accept(object));
-            } else if (!(result instanceof FetchResult.Outdated && replies.isEmpty())) {
+                if (!fetch.isDropped) {
+                    shelf.put(object);
+                }
+                fetch.replies.forEach(reply -> reply.accept(object));
+            } else if (!(result instanceof FetchResult.Outdated && fetch.replies.isEmpty())) {
                 close();
                 failed.accept(result);
             }
-            if (isPrefetch) {
-                prefetches--;
-                mostPrefetches = unplannedFetches > 0 ? 1 : Math.min(MOST_PREFETCHES, mostPrefetches + 1);
-                prefetchNext();
-            }
+            done.run();
+            prefetchNext();
         });
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * head that is read <em>afterwards</em> still needs it.
  */
 final class Downloads {
-    private static final int AT_ONCE = 16;
+    private static final int AT_ONCE = 24;
 
     private final Context context;
     private final VolumeId volume;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.VolumeId;
@@ -118,6 +119,17 @@ public final class DiskCache {
         return known;
     }
 
+    /**
+     * Whether the volume may take more for objects that nobody has asked for. It may have half of what is free. It may also have a quarter
+     * of the cache, while room is made from volumes that are not in use, or from one that holds twice as much.
+     */
+    synchronized boolean hasRoom(String volume) {
+        Holding holding = holding(volume);
+        long free = mostBytes - bytes;
+        return holding.bytes < free
+                || (holding.bytes < mostBytes / 4 && (unusedHoldOverHalf() || nextToGive().bytes > 2 * holding.bytes));
+    }
+
     /** Counts an object that is on the disk, and deletes whatever must make way for it. */
     void admit(String volume, ObjectId object) {
         var gone = new ArrayList<Path>();
@@ -154,13 +166,18 @@ public final class DiskCache {
     }
 
     private Holding nextToGive() {
-        List<Holding> unused =
-                holdings.values().stream().filter(holding -> holding.users == 0).toList();
-        return unused.stream().mapToLong(holding -> holding.bytes).sum() > mostBytes / 2
-                ? unused.getFirst()
-                : holdings.values().stream()
-                        .max(Comparator.comparingLong(holding -> holding.bytes))
-                        .orElseThrow();
+        return (unusedHoldOverHalf()
+                        ? unused().findFirst()
+                        : holdings.values().stream().max(Comparator.comparingLong(holding -> holding.bytes)))
+                .orElseThrow();
+    }
+
+    private boolean unusedHoldOverHalf() {
+        return unused().mapToLong(holding -> holding.bytes).sum() > mostBytes / 2;
+    }
+
+    private Stream<Holding> unused() {
+        return holdings.values().stream().filter(holding -> holding.users == 0);
     }
 
     private Holding holding(String volume) {

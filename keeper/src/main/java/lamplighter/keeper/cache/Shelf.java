@@ -27,6 +27,7 @@ public final class Shelf implements AutoCloseable {
     private final String volume;
     private final Path folder;
     private volatile boolean hasComplained;
+    private volatile boolean isFailing;
 
     Shelf(DiskCache cache, String volume, Path folder) {
         this.cache = cache;
@@ -37,6 +38,11 @@ public final class Shelf implements AutoCloseable {
     /** Whether the object was cached. Only a read tells whether it still is. */
     public boolean has(ObjectId object) {
         return cache.use(volume, object);
+    }
+
+    /** Whether it is worth fetching objects on a guess: they would be kept, and within the volume's share. */
+    public boolean hasRoom() {
+        return !isFailing && !cache.disk.isStalled() && cache.hasRoom(volume);
     }
 
     /** Fills pieces of that one object. False if it is missing or damaged, and then it is no longer cached. */
@@ -108,7 +114,9 @@ public final class Shelf implements AutoCloseable {
                 }
             }
             cache.admit(volume, object.id());
+            isFailing = false;
         } catch (IOException e) {
+            isFailing = true;
             remove(object.id());
             if (!hasComplained) {
                 hasComplained = true;

@@ -2,6 +2,7 @@ package lamplighter.keeper.fuse;
 
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.tree.Piece;
@@ -16,6 +17,9 @@ public interface Backing {
 
     /** These will probably be read soon. */
     void prefetch(Collection<ObjectId> objects);
+
+    /** A read has to wait for the bucket. If many do, they will probably miss these next. */
+    void missed(Iterator<ObjectId> neighbours);
 
     /** The tree may have changed. It is called before the app hears that it has. */
     void changed();

@@ -261,7 +261,7 @@ public final class Session implements Loop.Source {
                 }
             });
         }
-        readAhead.read(file, offset, data.limit());
+        readAhead.read(file, offset, data.limit(), missing);
         return missing.isEmpty();
     }
 

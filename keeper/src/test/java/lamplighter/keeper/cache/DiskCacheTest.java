@@ -53,6 +53,45 @@ class DiskCacheTest {
     }
 
     @Test
+    void guessesMayTakeHalfOfWhatIsFreeOrAQuarterOfAFullCache() throws IOException {
+        var cache = new DiskCache(folder, 40 * BLOCK);
+        assertThat(guesses(cache, "first")).isEqualTo(20);
+
+        fill(cache, "first", 100);
+        assertThat(guesses(cache, "second")).isEqualTo(10);
+    }
+
+    @Test
+    void guessesDoNotPushOutTheirOwnVolumesObjects() throws IOException {
+        var cache = new DiskCache(folder, 40 * BLOCK);
+        for (int i = 0; i < 10; i++) {
+            fill(cache, "small-" + i, 4);
+        }
+
+        assertThat(guesses(cache, "large")).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void nothingIsGuessedWhileNothingCanBeCached() throws IOException {
+        var cache = new DiskCache(folder, 40 * BLOCK);
+        Files.createFile(folder.resolve("file"));
+        Shelf shelf = new Shelf(cache, "shop", folder.resolve("file/shop"));
+
+        shelf.put(new StoredObject(id(0), new byte[104]));
+
+        assertThat(shelf.hasRoom()).isFalse();
+    }
+
+    private static int guesses(DiskCache cache, String volume) {
+        Shelf shelf = cache.open(new VolumeId(volume));
+        int count = 0;
+        while (count < 100 && shelf.hasRoom()) {
+            shelf.put(new StoredObject(id(count++), new byte[104]));
+        }
+        return count;
+    }
+
+    @Test
     void theNextKeeperTakesItOverWithinItsOwnSize() throws IOException {
         fill(new DiskCache(folder, 10 * BLOCK), "shop", 10);
 

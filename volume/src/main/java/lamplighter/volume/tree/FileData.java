@@ -3,13 +3,18 @@ package lamplighter.volume.tree;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static lamplighter.volume.tree.Errno.EINVAL;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import lamplighter.volume.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /** The calls on the bytes of a tree's files. None but {@link #read} ever needs a byte that is not in memory. */
 public final class FileData {
@@ -64,6 +69,35 @@ public final class FileData {
             }
         });
         return objects;
+    }
+
+    /** The objects of the whole file, from that offset to its end and then from its start, some more than once. The tree may change meanwhile. */
+    public Iterator<ObjectId> objectsRound(RegularFile file, long offset) {
+        return Iterators.concat(objectsByStep(file, offset, file.size), objectsByStep(file, 0, offset));
+    }
+
+    private Iterator<ObjectId> objectsByStep(RegularFile file, long from, long to) {
+        return Iterators.concat(new AbstractIterator<Iterator<ObjectId>>() {
+            private long end = from;
+
+            @Override
+            protected @Nullable Iterator<ObjectId> computeNext() {
+                long start = file.extents.seek(end, false);
+                if (start >= to) {
+                    return endOfData();
+                }
+                end = start + Math.min(Pack.MAX_BYTES, to - start);
+                return objectsOf(file, start, end).iterator();
+            }
+        });
+    }
+
+    /** The objects of all files, beginning with that one, in about the order in which they were written. */
+    public Iterator<ObjectId> objectsRound(ObjectId first) {
+        Packs packs = tree.contents.packs;
+        List<Pack> all = packs.table.all();
+        Collections.rotate(all, -all.indexOf(packs.of(first)));
+        return all.stream().filter(pack -> pack.body == null).map(Pack::object).iterator();
     }
 
     /** @param isMapped whether the kernel is writing back pages that the app changed through {@code mmap} */

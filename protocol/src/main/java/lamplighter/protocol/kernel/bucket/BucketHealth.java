@@ -49,6 +49,7 @@ public final class BucketHealth {
     private double throttledShare;
     private double lastingThrottledShare;
     private LocalTick throttledAt = LocalTick.LONG_AGO;
+    private LocalTick anyThrottledAt = LocalTick.LONG_AGO;
     private LocalTick writeThrottledAt = LocalTick.LONG_AGO;
     private LocalTick bindingThrottledAt = LocalTick.LONG_AGO;
 
@@ -131,6 +132,7 @@ public final class BucketHealth {
             return;
         }
         heard(access, now);
+        anyThrottledAt = now;
         writeThrottledAt = access == Access.WRITE ? now : writeThrottledAt;
 
         if (!borrowing.yieldTo(sent, now)) {
@@ -280,6 +282,11 @@ public final class BucketHealth {
     /** When it last throttled a claim, a commit or a release, as it may do for that prefix alone. */
     public LocalTick bindingThrottledAt() {
         return bindingThrottledAt;
+    }
+
+    /** When it last throttled any call, even a stray one. */
+    public LocalTick anyThrottledAt() {
+        return anyThrottledAt;
     }
 
     /** When it last throttled any write. */
