@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +52,8 @@ final class EdgeSessions {
 
         Usage usage();
 
+        boolean hasOrphans();
+
         String release();
 
         List<AppLoad> apps();
@@ -71,7 +72,6 @@ final class EdgeSessions {
     /** A smaller extension of the lease is not worth a message. */
     private static final Duration WORTH_TELLING = Duration.ofSeconds(1);
 
-    private static final double BUSY = 0.75;
     private static final Duration TELL_USE_EVERY = Duration.ofSeconds(10);
     private static final Duration COUNT_FAILING_EVERY = Duration.ofSeconds(1);
 
@@ -84,6 +84,7 @@ final class EdgeSessions {
     private final RollCall rollCall;
     private final Newcomer newcomer;
     private final CatalogVersion catalog;
+    private final Slowness slowness = new Slowness();
     private @Nullable Session heardLast;
     private LocalTick heardAt = LocalTick.LONG_AGO;
     private boolean wasSlow;
@@ -163,28 +164,15 @@ final class EdgeSessions {
         return new Condition.Standing(complainants(), slowness(), newcomer.isUntried());
     }
 
-    /** One edge can show that the apps are slow. A slow link may be that edge's own, so it takes most of them. */
     private @Nullable String slowness() {
         List<ToBox.Pace> paces = sessions.stream()
                 .filter(session -> session.reach.works() && !session.isSilent())
                 .map(session -> session.reach.pace())
                 .toList();
         wasSlow &= paces.isEmpty();
-        if (wasSlow) {
-            return "it was slow before its upgrade";
-        } else if (paces.contains(ToBox.Pace.SLOW_APPS) && !isBusy()) {
-            return "most of its apps answer far more slowly than those of other boxes in its pool";
-        }
-        return 2 * Collections.frequency(paces, ToBox.Pace.SLOW_LINK) > paces.size()
-                ? "it answers the edges far more slowly than other boxes in its pool"
-                : null;
-    }
-
-    /** Apps that use up the CPU themselves would be as slow on any box. That is for placement to level. */
-    private boolean isBusy() {
-        Usage usage = source.usage();
-        return usage.limits().milliCores() > 0
-                && usage.total().milliCores() > BUSY * usage.limits().milliCores();
+        return wasSlow
+                ? "it was slow before its upgrade"
+                : slowness.judge(paces, source.usage(), source.hasOrphans(), context.now());
     }
 
     private FailingApps failing() {

@@ -584,6 +584,11 @@ final class Incarnation {
         }
 
         @Override
+        public boolean hasOrphans() {
+            return apps.hasOrphansToStart();
+        }
+
+        @Override
         public String release() {
             return profile.version();
         }

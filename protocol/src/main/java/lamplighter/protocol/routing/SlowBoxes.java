@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * the boxes of the same pool. So a distant site, a slow edge or a load that all boxes bear accuses nobody, and at most half of
  * a pool is ever slow.
  */
-final class SlowBoxes {
+public final class SlowBoxes {
     static final Duration ROUND = Duration.ofSeconds(6);
 
     /** It takes this many more slow rounds than good ones to be found slow, and as many good ones to be cleared. */
     private static final int ROUNDS = 3;
+
+    /** For how long a verdict may outlast its cause: the round in which that ends, the good rounds, and one for the news to travel. */
+    public static final Duration CLEARED_WITHIN = ROUND.multipliedBy(ROUNDS + 2);
 
     private static final int TIMES_THE_USUAL = 3;
 

@@ -68,6 +68,27 @@ class SlowBoxTest extends Incident {
         nobodyIsAccused();
     }
 
+    /** The heir's own processes take its core for as long as its orphans start, as visitors who wait for them can make them do. */
+    @Test
+    void norIsOneThatIsSlowWhileItStartsOrphans() {
+        openBusy(_ -> new AppCost(0, ofMillis(300), ZERO, ofMillis(2), ZERO), _ -> new BoxSize(1, 0));
+        runFor(20);
+        BoxMachine victim = owner();
+        victim.powerOff();
+        runUntil(() -> history.roster().standbyNumber(shop().slot()) != 0);
+        String name = history.roster()
+                .member(history.roster().standbyNumber(shop().slot()))
+                .box();
+        BoxMachine heir = fleet.boxes().stream()
+                .filter(box -> box.name().equals(name))
+                .findAny()
+                .orElseThrow();
+        heir.hardware().starve(0.005);
+        fleet.world().timeline().after(seconds(35), () -> heir.hardware().starve(1));
+
+        nobodyIsAccused();
+    }
+
     @Test
     void aDistantSiteAccusesNobody() {
         openBusy();
