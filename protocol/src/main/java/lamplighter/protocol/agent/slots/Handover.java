@@ -169,6 +169,7 @@ final class Handover {
             endTakerWait();
             takerWait = new TakerWait(ownership, holding.slot(), taker, holding::proceed);
         }
+        takerWait.spareStarts(!reason.urgent() || isIn(BoxState.SLOW));
         if (reason.patience().isZero()) {
             takerWait.end();
         } else if (!takerWait.isOver()
@@ -222,8 +223,12 @@ final class Handover {
 
     /** Its slots are dark while they wait, so their pages are checked after they have gone. */
     private boolean isUnreachable() {
+        return isIn(BoxState.UNREACHABLE);
+    }
+
+    private boolean isIn(BoxState state) {
         Member self = ownership.roster().member(ownership.self().number());
-        return self != null && self.state() == BoxState.UNREACHABLE;
+        return self != null && self.state() == state;
     }
 
     private void closeWhenQuiet(Reason reason) {

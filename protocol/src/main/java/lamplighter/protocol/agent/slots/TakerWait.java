@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * meanwhile. Apps that wake meanwhile are waited for only once the wait is long, as with a slow registry, or a large slot would
  * hardly ever leave quickly.
  *
- * <p>The slot then waits for the taker to start the apps that this box has sent it before.
+ * <p>The slot then waits for the taker to start its orphans, and the apps that this box has sent it before. A move that nobody has asked for
+ * also waits for this box's orphans and for the slot's own starts, whose CPU would be thrown away (rule 27).
  */
 final class TakerWait {
     /** All that a taker gets if it does not say how far it has come, or if this box cannot wait. */
@@ -50,6 +51,8 @@ final class TakerWait {
     private Readiness.@Nullable Arriving said;
     private @Nullable LocalTick turn;
     private boolean saysNothing;
+    private boolean takerHasOrphans;
+    private boolean sparesStarts;
     private boolean isLate;
     private boolean over;
     private LocalTick reportedAt = LocalTick.LONG_AGO;
@@ -86,12 +89,16 @@ final class TakerWait {
         return context.elapsed(began, span);
     }
 
+    void spareStarts(boolean spares) {
+        sparesStarts = spares;
+    }
+
     /** Once it is, it stays so. */
     boolean isOver() {
         Member now = ownership.roster().member(taker.number());
         boolean mayNeverSay =
                 saysNothing || now == null || now.state() == BoxState.DRAINING || now.state() == BoxState.EVICTED;
-        if (!over && turn == null && knowsItsApps && unprepared().isEmpty()) {
+        if (!over && turn == null && knowsItsApps && mayGo()) {
             turn = ownership
                     .takerBeats()
                     .bookStarts(
@@ -102,11 +109,19 @@ final class TakerWait {
             context.at(turn, changed);
         }
         over = over
-                || (turn != null
-                        && !context.now().isBefore(turn)
-                        && unprepared().isEmpty())
+                || (turn != null && !context.now().isBefore(turn) && mayGo())
                 || (mayNeverSay && context.elapsed(began, HEAD_START));
         return over;
+    }
+
+    private boolean mayGo() {
+        return unprepared().isEmpty() && (isLate || !(takerHasOrphans || awaitsOwnStarts()));
+    }
+
+    private boolean awaitsOwnStarts() {
+        return sparesStarts
+                && (ownership.apps().hasOrphansToStart()
+                        || apps().stream().anyMatch(app -> app.load().starting()));
     }
 
     void end() {
@@ -125,7 +140,7 @@ final class TakerWait {
                 .toList();
     }
 
-    /** Half of the time that the slot has is gone. The rest is for its standing heir. */
+    /** Half of the time that the slot has is gone. It waits for no more starts, and the rest is for its standing heir. */
     void becomeLate() {
         isLate = true;
     }
@@ -149,7 +164,7 @@ final class TakerWait {
     String describe() {
         List<AwakeApp> apps = unprepared();
         if (apps.isEmpty()) {
-            return "box %s to start other apps".formatted(taker.box());
+            return awaitsOwnStarts() ? "starts on this box" : "box %s to start other apps".formatted(taker.box());
         }
         return "box %s to prepare %s%s"
                 .formatted(
@@ -186,6 +201,7 @@ final class TakerWait {
     private void heard(Beat beat) {
         Readiness readiness = beat.load().readiness();
         saysNothing = readiness == null;
+        takerHasOrphans = beat.load().recovering();
         said = readiness == null
                 ? null
                 : readiness.arriving().stream()

@@ -373,6 +373,11 @@ public final class Placement {
         return load == null || load.isIdle();
     }
 
+    boolean isStarting(int slot) {
+        SlotLoad load = bySlot[slot];
+        return load != null && load.starting() > 0;
+    }
+
     Constraint constraintOf(int slot) {
         return roster.classOf(slot).constraint();
     }

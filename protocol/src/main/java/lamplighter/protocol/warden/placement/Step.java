@@ -123,13 +123,14 @@ public final class Step {
         return slotsByHeir.getOrDefault(member.number(), List.of()).stream().filter(slot -> !moved.contains(slot));
     }
 
-    /** Those that may be moved for balance alone. A move would cut an app's streams, or send one that is failing round again. */
+    /** Those that may be moved for balance alone. A move would cut an app's streams, throw its start away, or send one that is failing round again. */
     Stream<Integer> looseSlotsOf(Member member) {
         Set<Integer> stuck = placement.loads.of(member).apps().stream()
                 .filter(app -> app.lasting() > 0 || app.trouble() != null)
                 .map(AppLoad::slot)
                 .collect(toSet());
-        return slotsOf(member).filter(slot -> !stuck.contains(slot) && !balancer.isPinned(slot));
+        return slotsOf(member)
+                .filter(slot -> !stuck.contains(slot) && !placement.isStarting(slot) && !balancer.isPinned(slot));
     }
 
     /** Sleeping slots first, and then those that start soonest and are used least. */
