@@ -21,11 +21,32 @@ import java.net.ConnectException;
 public record NetworkNamespace(long pid, long cookie) {
     private static final int CLONE_NEWNET = 0x40000000;
     private static final int SO_NETNS_COOKIE = 71;
+    private static final String OWN = "/proc/thread-self/ns/net";
 
     /** What is done inside. A process that it starts stays inside, and so would a thread. */
     @FunctionalInterface
     public interface Action<T> {
         T call() throws IOException;
+    }
+
+    /** A namespace that is held open, with the way back for the thread that opened it. The namespace lasts until this is closed. */
+    public record Door(SystemCall.Descriptor there, SystemCall.Descriptor home) implements AutoCloseable {
+        /** As {@link NetworkNamespace#inside(Action)}, in two system calls where that makes nine. */
+        public <T> T inside(Action<T> action) throws IOException {
+            SystemCall.SETNS.call(there.number(), CLONE_NEWNET);
+            try {
+                return action.call();
+            } finally {
+                returnTo(home);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (home) {
+                there.close();
+            }
+        }
     }
 
     /** The one that this process is in now. */
@@ -53,9 +74,27 @@ public record NetworkNamespace(long pid, long cookie) {
         });
     }
 
+    /**
+     * For a thread that will enter it often.
+     *
+     * @throws ConnectException if the namespace's process has ended
+     */
+    public Door door() throws IOException {
+        SystemCall.Descriptor there = open(pid);
+        try {
+            if (inside(there, NetworkNamespace::currentCookie) != cookie) {
+                throw ended();
+            }
+            return new Door(there, SystemCall.open(OWN));
+        } catch (IOException e) {
+            there.close();
+            throw e;
+        }
+    }
+
     /** Makes a new one, which lasts while the result or a socket in it is open. Not for a virtual thread. */
     public static SystemCall.Descriptor create() throws IOException {
-        return away(() -> SystemCall.UNSHARE.call(CLONE_NEWNET), () -> SystemCall.open("/proc/thread-self/ns/net"));
+        return away(() -> SystemCall.UNSHARE.call(CLONE_NEWNET), () -> SystemCall.open(OWN));
     }
 
     /** As {@link #inside(Action)}, for one that is held open. */
@@ -70,7 +109,7 @@ public record NetworkNamespace(long pid, long cookie) {
     }
 
     private static <T> T away(Action<Long> move, Action<T> action) throws IOException {
-        try (var home = SystemCall.open("/proc/thread-self/ns/net")) {
+        try (var home = SystemCall.open(OWN)) {
             var _ = move.call();
             try {
                 return action.call();

@@ -50,7 +50,7 @@ public final class Sockets {
         }
         try {
             InetSocketAddress target = HostPort.parse(address.substring(0, at)).resolve();
-            Channel socket = NetworkNamespace.parse(address.substring(at + 1)).inside(EventLoops.sockets()::newChannel);
+            Channel socket = OpenDoors.socketIn(NetworkNamespace.parse(address.substring(at + 1)), loop);
             return connect(loop, () -> socket, target, timeout);
         } catch (IOException | ChannelException e) {
             return loop.newFailedFuture(e);
