@@ -13,7 +13,8 @@ public record Accounts(Path folder) {
 
     /** Above {@code memory.high} nothing is killed, but everything crawls, the agent included. */
     public OptionalLong memoryLimit() {
-        return LongStream.of(number("memory.max"), number("memory.high"), number("memory.limit_in_bytes"))
+        long legacy = number("memory.limit_in_bytes");
+        return (legacy >= 0 ? LongStream.of(legacy) : LongStream.of(number("memory.max"), number("memory.high")))
                 .filter(bytes -> bytes >= 0 && bytes < VAST)
                 .min();
     }

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.Counters;
 
@@ -49,29 +48,34 @@ public record MachineLimits(Path proc, List<Accounts> memory, List<Accounts> cpu
 
     /** The rest is kept for the agent, the guard and their code, so that they do not stall when apps fill theirs. */
     public long memoryForApps() {
-        return total() - reserve();
+        long total = memory.stream()
+                .flatMapToLong(level -> level.memoryLimit().stream())
+                .reduce(bytes(meminfo(), "MemTotal:"), Math::min);
+        return total - reserveOf(total);
     }
 
-    /** Agent and guard have taken about half of the reserve already. */
+    /** Agent and guard have taken about half of the reserve already. It is asked ten times a second, so it reads each file once. */
     public long freeForApps() {
-        LongStream left = memory.stream()
-                .mapToLong(level -> level.memoryLimit().orElse(Long.MAX_VALUE)
-                        - level.memoryHeld().orElse(0));
-        return left.reduce(meminfo("MemAvailable:"), Math::min) - reserve() / 2;
+        Counters meminfo = meminfo();
+        long total = bytes(meminfo, "MemTotal:");
+        long free = bytes(meminfo, "MemAvailable:");
+        for (Accounts level : memory) {
+            long limit = level.memoryLimit().orElse(Long.MAX_VALUE);
+            total = Math.min(total, limit);
+            free = Math.min(free, limit - level.memoryHeld().orElse(0));
+        }
+        return free - reserveOf(total) / 2;
     }
 
-    private long reserve() {
-        long total = total();
+    private static long reserveOf(long total) {
         return Math.min(total / 2, Math.clamp(total / 32, LEAST_RESERVE, LARGEST_RESERVE));
     }
 
-    private long total() {
-        return memory.stream()
-                .flatMapToLong(level -> level.memoryLimit().stream())
-                .reduce(meminfo("MemTotal:"), Math::min);
+    private Counters meminfo() {
+        return Counters.of(proc, "meminfo");
     }
 
-    private long meminfo(String name) {
-        return Counters.of(proc, "meminfo").find(name).orElse(1L << 40) << 10;
+    private static long bytes(Counters meminfo, String name) {
+        return meminfo.find(name).orElse(1L << 40) << 10;
     }
 }
