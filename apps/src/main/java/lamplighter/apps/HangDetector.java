@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Tells a hung run from a slow one (rule 15). A run is hung when, for the whole timeout, it has answered nothing though
  * it had two requests or more, and one of them has been given up.
  *
- * <p>The time in which it waits for its volume does not count (rule 29).
+ * <p>The time in which it waits for its volume does not count (rule 29). Nor is it judged while it has mostly waited for a core, and has had
+ * little of one (rule 20): a restart would only add to the work of its box.
  *
  * <p>An app that serves only long polls looks the same. So half way through, the box sends {@code GET /} itself, and
  * any answer but 502 clears the app. One long job alone on a server with one thread is never judged.
@@ -23,6 +24,9 @@ final class HangDetector {
     private static final int BAD_GATEWAY = 502;
     private static final int LEAST_UNANSWERED = 2;
     private static final int LOOKS_PER_TIMEOUT = 12;
+
+    /** Of the timeout. A run that spins is judged once it has had that much CPU, however crowded its box is. */
+    private static final double ENOUGH_CPU = 0.1;
 
     private final AppRun run;
     private final Duration timeout;
@@ -37,6 +41,7 @@ final class HangDetector {
     private @Nullable AppRequest latest;
     private @Nullable Timer probe;
     private boolean probeUnanswered;
+    private @Nullable RunUsage atFirstLook;
     private @Nullable Timer nextLook;
 
     /**
@@ -79,6 +84,7 @@ final class HangDetector {
         unanswered = 0;
         givenUp = false;
         latest = null;
+        atFirstLook = null;
         probeUnanswered = false;
         if (probe != null) {
             probe.cancel();
@@ -94,6 +100,15 @@ final class HangDetector {
 
     private Duration silentFor() {
         return Spans.max(Duration.ZERO, traffic.now().since(silentSince).minus(excuse.soFar()));
+    }
+
+    private boolean isStarved(RunUsage before) {
+        RunUsage now = run.usage();
+        return now.cpu().minus(before.cpu()).compareTo(Spans.times(timeout, ENOUGH_CPU)) < 0
+                && now.waitedForCore()
+                                .minus(before.waitedForCore())
+                                .compareTo(silentFor().dividedBy(2))
+                        > 0;
     }
 
     private void lookLater() {
@@ -118,7 +133,8 @@ final class HangDetector {
                 }
             });
         }
-        if (givenUp && suspectFor() != null && silent.compareTo(timeout) >= 0) {
+        atFirstLook = atFirstLook == null ? run.usage() : atFirstLook;
+        if (givenUp && suspectFor() != null && silent.compareTo(timeout) >= 0 && !isStarved(atFirstLook)) {
             hung.run();
         } else {
             lookLater();

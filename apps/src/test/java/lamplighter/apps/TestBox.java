@@ -574,12 +574,12 @@ final class TestBox implements Machine, Tenure, Gate {
         final TestApp app;
         RunTenure tenure;
         double cpu;
+        double waited;
         boolean hasGivenUp;
         private final Definition definition;
         private final @Nullable LoadedVolume volume;
         private final Listener listener;
         private final LocalTick began = clock.now();
-        private double waited;
         private boolean gone;
 
         private Run(AppRef ref, Definition definition, @Nullable LoadedVolume volume, Listener listener) {
