@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -68,14 +69,29 @@ final class Cores {
         return () -> fetches.remove(fetch);
     }
 
-    int placesForStarts(Urgency urgency, int wanted) {
+    int placesForWanted(int wanted) {
+        return places(Urgency.WANTED, wanted, _ -> 1);
+    }
+
+    /**
+     * Orphans become able to start one by one, as their images and volumes come. So a start takes the more of a newcomer's places, the
+     * more it is worth beside that one. The busiest orphan then waits for no quiet ones, and they begin beside it only while it pauses.
+     */
+    int placesForOrphan(double worth, int wanted) {
+        return places(
+                Urgency.ORPHAN,
+                wanted,
+                start -> Math.min(ORPHANS_PER_CORE, Math.sqrt(start.worth.getAsDouble() / worth)));
+    }
+
+    private int places(Urgency urgency, int wanted, ToDoubleFunction<Start> share) {
         double counted = 0;
         double busy = 0;
         for (Start start : starts) {
             double weight =
                     start.isHeld() || start.urgency != urgency ? 0 : fading(start.ownTime(), START_COUNTS_FULLY);
             counted += weight;
-            busy += weight * start.wantedCores();
+            busy += weight == 0 ? 0 : weight * start.wantedCores() * share.applyAsDouble(start);
         }
         long places = Math.round(count() * (urgency == Urgency.ORPHAN ? ORPHANS_PER_CORE : 1) - busy);
         if (places < wanted) {

@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -41,8 +42,14 @@ final class Demand {
         return urgency() == Urgency.ORPHAN ? worthOfOrphan(traffic, startCpu()) : traffic;
     }
 
-    static double worthOfOrphan(double perMinute, Duration startCpu) {
-        return perMinute / Spans.seconds(startCpu.plus(LAUNCH_CPU));
+    static double worthOf(Notice orphan) {
+        return worthOfOrphan(
+                orphan.load().perMinute(), Duration.ofMillis(orphan.load().startMillis()));
+    }
+
+    /** It is above 0, since worths are compared by their ratio. */
+    private static double worthOfOrphan(double perMinute, Duration startCpu) {
+        return Math.max(1, perMinute) / Spans.seconds(startCpu.plus(LAUNCH_CPU));
     }
 
     Activity.Use use() {

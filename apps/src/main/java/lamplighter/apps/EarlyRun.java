@@ -62,7 +62,7 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
         withVolume(LoadedVolume::hold);
         String path = box.habitsOf(notice.definition()).readyPath();
         check = path == null ? null : new ReadyCheck(run, path, host.traffic());
-        start = new Start(run, Urgency.ORPHAN, Excuse.none(), host, this::endStart);
+        start = new Start(run, Urgency.ORPHAN, this::worth, Excuse.none(), host, this::endStart);
         listenWait = new ListenWait(host, run, check, false, this);
         host.events().startedEarly(notice.app().name());
         return true;
@@ -116,6 +116,10 @@ final class EarlyRun implements AppRun.Listener, ListenWait.Waiter {
         if (volume != null) {
             order.accept(volume);
         }
+    }
+
+    double worth() {
+        return Demand.worthOf(notice);
     }
 
     boolean isSealed() {

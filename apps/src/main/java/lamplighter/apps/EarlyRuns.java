@@ -51,8 +51,7 @@ final class EarlyRuns implements Arrivals.Listener {
         }
 
         double worth() {
-            return Demand.worthOfOrphan(
-                    notice.load().perMinute(), Duration.ofMillis(notice.load().startMillis()));
+            return Demand.worthOf(notice);
         }
     }
 
@@ -199,7 +198,7 @@ final class EarlyRuns implements Arrivals.Listener {
             box.host.traffic().after(TICK, this::tick);
         }
         for (Expected one : waiting) {
-            if (!box.leaseRuns() || !box.host.starts().hasEarlyTurn()) {
+            if (!box.leaseRuns() || !box.host.starts().hasEarlyTurn(one.worth())) {
                 break;
             } else if (one.nextTry.isBefore(now) && !one.mayLackFolders) {
                 one.nextTry = now.plus(Room.FULL_FOR);

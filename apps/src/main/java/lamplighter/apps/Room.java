@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -60,7 +59,7 @@ final class Room {
     private final Map<App, Long> reservations = new HashMap<>();
 
     /** With what each is expected to take, until it is adopted or gone. They give way before any app does, and no app gives way to them. */
-    private final SequencedMap<EarlyRun, Long> early = new LinkedHashMap<>();
+    private final Map<EarlyRun, Long> early = new LinkedHashMap<>();
 
     /** By runs that have only just gone, so that the machine may not show it yet. */
     private long justFreed;
@@ -183,10 +182,12 @@ final class Room {
         forget(run);
     }
 
-    /** The least used go first. Returns how many bytes that frees. */
+    /** Those that are worth least go first. Returns how many bytes that frees. */
     private long discardEarly(long bytes, boolean place) {
         long freed = 0;
-        for (EarlyRun run : early.sequencedKeySet().reversed()) {
+        for (EarlyRun run : early.keySet().stream()
+                .sorted(Comparator.comparingDouble(EarlyRun::worth))
+                .toList()) {
             if (run.isSealed()
                     && (freed < bytes || (place && early.keySet().stream().allMatch(EarlyRun::isSealed)))) {
                 freed += sizeOf(run);

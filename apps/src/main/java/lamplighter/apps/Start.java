@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -20,6 +21,9 @@ final class Start {
 
     final Urgency urgency;
 
+    /** As {@link Demand#worth}. */
+    final DoubleSupplier worth;
+
     private final AppRun run;
     private final Excuse excuse;
     private final Cores cores;
@@ -38,7 +42,8 @@ final class Start {
     private boolean held;
     private boolean lapsed;
 
-    Start(AppRun run, Urgency urgency, Excuse excuse, AppHost host, Runnable overdue) {
+    Start(AppRun run, Urgency urgency, DoubleSupplier worth, Excuse excuse, AppHost host, Runnable overdue) {
+        this.worth = worth;
         this.excuse = excuse;
         this.urgency = urgency;
         this.run = run;

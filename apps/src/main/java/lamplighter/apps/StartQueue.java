@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,9 +81,9 @@ public final class StartQueue {
     }
 
     /** For an {@link EarlyRun}, which takes an orphan's place, after the orphans that the box owns, and no room that others are making. */
-    boolean hasEarlyTurn() {
+    boolean hasEarlyTurn(double worth) {
         return owedRoom.isEmpty()
-                && cores.placesForStarts(Urgency.ORPHAN, 1) > 0
+                && cores.placesForOrphan(worth, 1) > 0
                 && !(waitsForCores && queued.keySet().stream().anyMatch(StartQueue::isOrphan));
     }
 
@@ -229,10 +228,10 @@ public final class StartQueue {
 
     /** Returns whether every app that could start has had its turn. */
     private boolean takeTurns() {
-        var places = new EnumMap<Urgency, Integer>(Urgency.class);
-        queued.keySet().forEach(app -> places.merge(app.demand.urgency(), 1, Integer::sum));
-        places.replaceAll(cores::placesForStarts);
-        if (places.equals(Map.of(Urgency.WANTED, 0))) {
+        int wanted =
+                (int) queued.keySet().stream().filter(app -> !isOrphan(app)).count();
+        int places = wanted == 0 ? 0 : cores.placesForWanted(wanted);
+        if (places == 0 && wanted == queued.size()) {
             return false;
         }
         List<Turn> turns = turns();
@@ -241,17 +240,23 @@ public final class StartQueue {
         }
         Room.Round round = room.new Round();
         boolean hadTurns = true;
+        int orphansOwedRoom = 0;
+        double tooLittle = 0;
         for (Turn turn : turns) {
             App app = turn.app();
-            if (places.getOrDefault(turn.urgency(), 0) == 0 || cores.placesInAll() <= 0) {
-                hadTurns = false;
-                if (isOrphan(app)) {
-                    var _ = imageOf(app); // It comes while the others start.
+            if (turn.urgency() != Urgency.ORPHAN) {
+                if (places == 0 || cores.placesInAll() <= 0) {
+                    hadTurns = false;
+                } else if (takeTurn(app, round)) {
+                    places--;
                 }
-                continue;
-            }
-            if (takeTurn(app, round)) {
-                places.merge(turn.urgency(), -1, Integer::sum);
+            } else if (turn.worth() <= tooLittle
+                    || cores.placesForOrphan(turn.worth(), orphansOwedRoom + 1) <= orphansOwedRoom) {
+                hadTurns = false;
+                tooLittle = Math.max(tooLittle, turn.worth());
+                var _ = imageOf(app); // It comes while the others start.
+            } else if (takeTurn(app, round) && owedRoom.contains(app)) {
+                orphansOwedRoom++;
             }
         }
         return hadTurns;

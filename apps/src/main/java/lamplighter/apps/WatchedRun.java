@@ -137,7 +137,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         Excuse ofStart = Excuse.forStart(this::waits, definition().volumeBytes());
         start = activity.hasBegun() || isWorking
                 ? null
-                : new Start(run, tenure.urgency(), ofStart, host, this::startIsOverdue);
+                : new Start(run, tenure.urgency(), app.demand::worth, ofStart, host, this::startIsOverdue);
         hangs = new HangDetector(
                 run, host.hangTimeout(), traffic, this::hasCarriedReply, this::excuseFromNow, this::hung);
         unfinished = new UnfinishedRequests(run, traffic, app.drainTimeout(), app::isHeldUp, this::answering);

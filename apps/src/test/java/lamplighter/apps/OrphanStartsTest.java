@@ -54,8 +54,8 @@ class OrphanStartsTest {
 
     @Test
     void orphansGoByTheTrafficThatTheirCpuBringsBack() {
-        orphan("a", 1, 1);
-        orphan("b", 1, 1);
+        orphan("a", 600, 1);
+        orphan("b", 600, 1);
         box.pass(0.1);
         orphan("busy but costly", 100, 3);
         orphan("quiet", 1, 0.2);
@@ -64,6 +64,30 @@ class OrphanStartsTest {
         box.pass(10);
 
         assertThat(box.started()).containsExactly("a", "b", "busy", "busy but costly", "quiet");
+    }
+
+    @Test
+    void theBusiestWaitsForNoQuietOnesThatCameBeforeIt() {
+        orphan("a", 2, 3);
+        orphan("b", 2, 3);
+        box.pass(0.2);
+
+        orphan("shop", 20_000, 3);
+        box.pass(0.1);
+
+        assertThat(box.started()).containsExactly("a", "b", "shop");
+    }
+
+    @Test
+    void andTheyBeginBesideItOnlyOnceItPauses() {
+        orphan("shop", 20_000, 2).startSleep = 5;
+        box.pass(0.2);
+        orphan("a", 2, 3);
+
+        box.pass(1.5);
+        assertThat(box.started()).containsExactly("shop");
+        box.pass(1);
+        assertThat(box.started()).containsExactly("shop", "a");
     }
 
     @Test
