@@ -162,6 +162,12 @@ final class BoxVolumes implements Arrivals.Loader, Arrivals.Listener {
             return;
         }
         LocalTick began = traffic.now();
+        Expected forMove = expected.get(notice.app().id());
+        if (forMove != null && forMove.notice().planned() && !notice.planned()) {
+            // The owner has written on since, and an early run that read this would be lost at the opening.
+            expected.remove(notice.app().id());
+            forMove.volume().close();
+        }
         LoadedVolume earlier = takeExpected(notice.app(), stored, notice.generation());
         LoadedVolume volume = earlier != null ? earlier : load(stored);
         expected.put(notice.app().id(), new Expected(notice, volume));

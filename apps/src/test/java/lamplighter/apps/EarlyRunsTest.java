@@ -144,6 +144,21 @@ class EarlyRunsTest {
     }
 
     @Test
+    void theBusiestStartsEarlyThoughQuietOnesWereReadyFirst() {
+        for (String name : List.of("a", "b")) {
+            TestApp quiet = box.app(name);
+            quiet.definition = definition(1);
+            quiet.startCpu = 10;
+            box.apps.prepare(noticeOf(quiet, 2), _ -> {});
+        }
+        box.pass(0.2);
+        box.apps.prepare(noticeOf(shop, 20_000), _ -> {});
+        box.pass(2.5);
+
+        assertThat(box.started()).containsExactly("a", "b", "shop");
+    }
+
+    @Test
     void noNeighbourGivesWayToItThoughIdle() {
         sized("idle", 600).visit();
         box.pass(5);
@@ -181,6 +196,23 @@ class EarlyRunsTest {
         assertThat(shop.answers).containsExactly("200 from version 1");
         assertThat(box.runs).hasSize(1);
         assertThat(keeper.loaded).hasSize(1);
+    }
+
+    @Test
+    void butNotOneThatWasLoadedForAMoveWhileItsOwnerWroteOn() {
+        TestKeeper keeper = box.keepVolumes();
+        keeper.marks.put("shop-1", 5L);
+        shop.volume = new AppVolume("shop-1", null, 5);
+        shop.definition = definition(1, "volume", "/data");
+        box.apps.prepare(noticeOf(shop, 1, true, false, false), _ -> {});
+        box.pass(3);
+
+        notice(shop);
+        box.pass(1);
+
+        assertThat(box.started()).containsExactly("shop");
+        assertThat(keeper.requests).containsExactly("read", "read");
+        assertThat(keeper.stillOpen()).isOne();
     }
 
     @Test
@@ -284,8 +316,17 @@ class EarlyRunsTest {
     }
 
     private Notice noticeOf(TestApp app, long generation, boolean planned, boolean mayRide, boolean isRisky) {
+        return noticeOf(app, 60, generation, planned, mayRide, isRisky);
+    }
+
+    private Notice noticeOf(TestApp app, int perMinute) {
+        return noticeOf(app, perMinute, 1, false, false, false);
+    }
+
+    private Notice noticeOf(
+            TestApp app, int perMinute, long generation, boolean planned, boolean mayRide, boolean isRisky) {
         Notice usual = TestBox.notice(
-                app.app(), new AppTenure.State.Known(null, app.definition, app.fallback, app.volume), 60);
+                app.app(), new AppTenure.State.Known(null, app.definition, app.fallback, app.volume), perMinute);
         return new Notice(
                 app.app(),
                 usual.from(),

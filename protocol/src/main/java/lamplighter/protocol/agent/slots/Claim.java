@@ -203,6 +203,8 @@ final class Claim {
             queue();
         } else if (blockedBy != null && writeOverEarlyRead != null && !isHeir(blockedBy)) {
             queue(); // It is to hand the slot over after all.
+        } else if (blockedBy != null && ownership.preparation().hasNewsOf(slot)) {
+            queue(); // Early runs must begin from the owner's last write.
         } else if (queued != null && queuedAsStandby && isHeir(ownership.self())) {
             queue(); // A write is to follow the read, and the box's pace depends on that.
         }

@@ -441,7 +441,8 @@ final class HeldApp implements AppTenure {
                         holding.binding(),
                         (int) age,
                         version,
-                        holding.inquest().endedAt(app.id()));
+                        holding.inquest().endedAt(app.id()),
+                        holding.inquest().provenVersion(app.id()));
     }
 
     void admitted(Route route) {

@@ -23,6 +23,7 @@ import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.Suspicion;
 import lamplighter.protocol.state.cluster.Timings;
+import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquest {
     private static final Duration AT_ONCE = Duration.ofSeconds(4);
-    static final Duration SHORTEST_TURN = Duration.ofSeconds(6);
+    private static final Duration SHORTEST_TURN = Duration.ofSeconds(6);
 
     /** A turn is so much longer than the suspects ran before their last box died. */
     private static final double MARGIN = 1.25;
@@ -57,6 +58,8 @@ final class Inquest {
 
     /** For the beat, from any thread. */
     private final Map<AppId, Integer> endedAt = new ConcurrentHashMap<>();
+
+    private final Map<AppId, Long> provenVersions = new ConcurrentHashMap<>();
 
     /** When each app that was tried here became ready. */
     private final Map<AppId, LocalTick> beganAt = new HashMap<>();
@@ -88,9 +91,16 @@ final class Inquest {
                 .ifPresent(chain -> readBeat(chain.deaths().getLast()));
     }
 
-    /** @param run as the last owner stated it */
-    void inherits(AppRef app, Routed run, boolean isOrphan) {
-        endedAt.put(app.id(), isOrphan ? run.age() : run.endedAt());
+    /**
+     * @param run as the last owner stated it
+     * @param othersAges of the runs in that owner's other slots
+     */
+    void inherits(AppRef app, Routed run, List<Integer> othersAges, boolean isOrphan) {
+        endedAt.put(app.id(), isOrphan ? stored().chain().tellingAge(run.age(), othersAges) : run.endedAt());
+        // A death may be the first sign that something has set the app off, so only a handover passes this on.
+        if (!isOrphan && run.hasOutlived(run.version(), harmlessAfter(ownership.roster()))) {
+            provenVersions.put(app.id(), run.version());
+        }
         if (isOrphan && run.endedAt() > 0) {
             ranAtBoth.add(app.id());
         }
@@ -108,6 +118,16 @@ final class Inquest {
     /** As {@link Routed#endedAt}. Any thread may ask. */
     int endedAt(AppId app) {
         return endedAt.getOrDefault(app, 0);
+    }
+
+    /** As {@link Routed#proven}. Any thread may ask. */
+    long provenVersion(AppId app) {
+        return provenVersions.getOrDefault(app, 0L);
+    }
+
+    /** A version that has run for this long does no harm while it waits for a claim. */
+    static Duration harmlessAfter(Roster roster) {
+        return Spans.max(roster.timings().lease(), SHORTEST_TURN);
     }
 
     /** Why the app must not start, or null. */

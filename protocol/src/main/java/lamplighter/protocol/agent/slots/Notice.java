@@ -15,8 +15,8 @@ import lamplighter.protocol.state.roster.Owner;
  * @param state as in that binding
  * @param generation the app's, if this box makes its claim over that binding
  * @param ownerMayRide whether this owner or an earlier one may go on serving after its seal, cut off with its witnesses
- * @param isRisky whether a run before the claim might bring this box down. It might if the app is a suspect, or had run on its owner for less
- *     than a lease or a suspect's turn, or if an earlier standby has gone silent too.
+ * @param isRisky whether a run before the claim might bring this box down. It might if the app is a suspect, or has yet to run
+ *     for a lease and for a suspect's turn, or if an earlier standby has gone silent too.
  */
 public record Notice(
         AppRef app,

@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.Comparator;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,7 +21,6 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
@@ -33,6 +35,7 @@ import lamplighter.protocol.state.binding.StatePage;
 import lamplighter.protocol.state.binding.StateTree;
 import lamplighter.protocol.state.budget.Job;
 import lamplighter.protocol.state.budget.Priority;
+import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.protocol.state.roster.Member;
@@ -80,8 +83,14 @@ final class Preparation {
         final Map<AppRef, Attempt> attempts = new LinkedHashMap<>();
         LocalTick askedAt = LocalTick.LONG_AGO;
 
+        /** As its notices say. */
+        boolean ownerServes;
+
         @Nullable
         List<AppLoad> awake;
+
+        /** Of the runs in the owner's other slots. */
+        List<Integer> othersAges = List.of();
 
         @Nullable
         Binding binding;
@@ -155,6 +164,11 @@ final class Preparation {
     private final Queue<Fetch> toFetch =
             new PriorityQueue<>(Comparator.comparingInt(fetch -> -fetch.load().perMinute()));
     private int fetching;
+
+    /** The members whose slots have standbys, as of that epoch. */
+    private Set<Integer> withStandbys = Set.of();
+
+    private long standbysEpoch;
     private LocalTick crowdedAt = LocalTick.LONG_AGO;
 
     /** @param saved is given what owners' beats tell of the volumes that this box expects */
@@ -181,7 +195,12 @@ final class Preparation {
             inheritance = new Inheritance(slot, owner);
             bySlot.put(slot, inheritance);
         }
-        if (binding != null && !binding.equals(inheritance.binding)) {
+        boolean hasNews = hasNews(inheritance);
+        if (hasNews) {
+            inheritance.ownerServes = !inheritance.ownerServes;
+            inheritance.askedAt = LocalTick.LONG_AGO;
+        }
+        if (binding != null && (hasNews || !binding.equals(inheritance.binding))) {
             inheritance.binding = binding;
             prepare(inheritance);
         }
@@ -190,14 +209,41 @@ final class Preparation {
         }
     }
 
+    /** Whether the owner has fallen silent, or has come back, since this box last {@linkplain #expect expected} the slot. */
+    boolean hasNewsOf(int slot) {
+        Inheritance inheritance = bySlot.get(slot);
+        return inheritance != null && hasNews(inheritance);
+    }
+
+    private boolean hasNews(Inheritance inheritance) {
+        return inheritance.ownerServes != (isPlanned(inheritance) && !isSilent(inheritance.from));
+    }
+
+    /** A slot that is on its way here gets no standby. But its owner's other slots do, and only silence explains that for a sound box. */
+    private boolean isSilent(Owner owner) {
+        Roster roster = ownership.roster();
+        if (standbysEpoch != roster.epoch()) {
+            standbysEpoch = roster.epoch();
+            withStandbys = roster.standbysSince(Roster.EMPTY)
+                    .mapToObj(roster::heirNumber)
+                    .collect(toSet());
+        }
+        Member member = roster.member(owner.number());
+        return withStandbys.contains(owner.number())
+                && member != null
+                && member.state() == BoxState.SERVING
+                && !member.isStuck();
+    }
+
     private void readAwakeApps(Inheritance inheritance) {
         Owner owner = inheritance.from;
         inheritance.askedAt = context.now();
         Futures.then(context.scheduler(), beatAfter(owner.box(), owner.incarnation()), found -> {
-            List<AppLoad> awake = found.filter(beat -> beat.incarnation().equals(owner.incarnation())).stream()
-                    .flatMap(beat -> beat.load().apps().stream())
-                    .filter(app -> app.slot() == inheritance.slot)
-                    .toList();
+            List<AppLoad> onBox = found.filter(beat -> beat.incarnation().equals(owner.incarnation()))
+                    .map(beat -> beat.load().apps())
+                    .orElse(List.of());
+            List<AppLoad> awake =
+                    onBox.stream().filter(app -> app.slot() == inheritance.slot).toList();
             saved.accept(found.stream()
                     .flatMap(beat -> beat.saves().stream())
                     .flatMap(saves -> saves.in(slot -> slot == inheritance.slot))
@@ -205,6 +251,11 @@ final class Preparation {
             // An owner that has stopped the apps for the handover lists none.
             if (inheritance.awake == null || !awake.isEmpty()) {
                 inheritance.awake = awake;
+                inheritance.othersAges = onBox.stream()
+                        .filter(app -> app.slot() != inheritance.slot)
+                        .flatMap(app -> Stream.ofNullable(app.routed()))
+                        .map(Routed::age)
+                        .toList();
                 awake.forEach(app ->
                         app.toPrepare().ifPresent(ref -> ownership.apps().expect(ref, app.perMinute(), app.cost())));
                 prepare(inheritance);
@@ -287,7 +338,7 @@ final class Preparation {
             if (reason == Want.FAILOVER) {
                 inheritance.awake.forEach(app -> inheritFault(holding, app));
             }
-            inheritance.awake.forEach(app -> wake(holding, app, reason));
+            inheritance.awake.forEach(app -> wake(holding, app, inheritance.othersAges, reason));
             ownership.apps().endNotices(holding.slot(), true);
             return true;
         });
@@ -327,11 +378,11 @@ final class Preparation {
         });
     }
 
-    private void wake(Holding holding, AppLoad app, Want reason) {
+    private void wake(Holding holding, AppLoad app, List<Integer> othersAges, Want reason) {
         Routed routed = app.routed();
         AppRef ref = app.toPrepare().orElse(null);
         if (ref != null && routed != null && app.wasInUse()) {
-            holding.inquest().inherits(ref, routed, reason == Want.FAILOVER);
+            holding.inquest().inherits(ref, routed, othersAges, reason == Want.FAILOVER);
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
                 ownership.apps().wake(tenure, reason, app.perMinute());
@@ -406,7 +457,7 @@ final class Preparation {
         return new Notice(
                 fetch.app(),
                 from,
-                isPlanned(fetch.inheritance()),
+                fetch.inheritance().ownerServes,
                 fetch.load(),
                 state,
                 binding,
@@ -423,8 +474,7 @@ final class Preparation {
         Routed routed = fetch.load().routed();
         StoreTime now = ownership.follower().storeNow();
         return routed == null
-                || routed.version() != next.version()
-                || routed.age() < Spans.seconds(Spans.max(roster.timings().lease(), Inquest.SHORTEST_TURN))
+                || !routed.hasOutlived(next.version(), Inquest.harmlessAfter(roster))
                 || roster.isOpenToAll(fetch.binding().slot())
                 || fetch.binding()
                         .suspicion()

@@ -187,10 +187,12 @@ final class Trials {
         List<Suspect> seen = bySeen.getOrDefault(true, List.of());
         for (int place = 0; place < seen.size(); place++) {
             Suspect suspect = seen.get(place);
-            Duration left =
-                    suspect.inquest().claimedAt.plus(longestWait(suspect)).leftAt(context.now());
+            LocalTick deadline = suspect.inquest().claimedAt.plus(longestWait(suspect));
+            Duration left = deadline.leftAt(context.now());
             long turnsLeft = 1 + left.dividedBy(suspect.inquest().turn());
-            if (left.isZero() || (isFree && place < Math.ceilDiv(seen.size(), turnsLeft))) {
+            if (left.isZero()
+                    || (!isFree && decidesNothingBy(deadline))
+                    || (isFree && place < Math.ceilDiv(seen.size(), turnsLeft))) {
                 call(suspect);
             } else if (!suspect.isReported) {
                 suspect.isReported = true;
@@ -201,6 +203,14 @@ final class Trials {
             }
         }
         bySeen.getOrDefault(false, List.of()).forEach(this::call);
+    }
+
+    /** Whether the turn that runs could show its harm only later. Whoever waits would share that turn in the end, and so waits for nothing. */
+    private boolean decidesNothingBy(LocalTick deadline) {
+        return onTrial.values().stream()
+                .allMatch(suspect -> suspect.calledAt != null
+                        && deadline.isBefore(suspect.calledAt.plus(Duration.ofSeconds(suspect.inquest()
+                                .ageAtLastDeath(suspect.app.app().id())))));
     }
 
     private void call(Suspect suspect) {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.time.Duration;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Route;
 import lamplighter.protocol.state.binding.Binding;
@@ -15,30 +17,38 @@ import lamplighter.protocol.state.binding.Binding;
  * @param age how many seconds its run has been ready
  * @param proof the route's
  * @param version the newest of which that run is a run. The age says nothing of any other.
- * @param endedAt its age when a box last died with it, or 0 if that is not known
+ * @param endedAt its {@linkplain lamplighter.protocol.state.binding.DeathChain#tellingAge age} when a box last died with it, or 0 if that is not known
+ * @param proven a version that had run for long enough on a box that then handed it over, or 0
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"catalog", "offset", "age", "proof", "version", "endedAt"})
+@JsonPropertyOrder({"catalog", "offset", "age", "proof", "version", "endedAt", "proven"})
 public record Routed(
         long catalog,
         long offset,
         int age,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int proof,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long version,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) int endedAt) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int endedAt,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long proven) {
     /** @param binding of the tenure that the route is for */
-    public static Routed by(Route route, Binding binding, int age, long version, int endedAt) {
+    public static Routed by(Route route, Binding binding, int age, long version, int endedAt, long proven) {
         return new Routed(
                 route.catalog(),
                 route.generation() > binding.generation() ? route.generation() - binding.claims() : 0,
                 age,
                 route.proof(),
                 version,
-                endedAt);
+                endedAt,
+                proven);
+    }
+
+    /** Whether that version is known to run for so long without harm to its box. */
+    public boolean hasOutlived(long ofVersion, Duration span) {
+        return version == ofVersion && (age >= Spans.seconds(span) || (proven != 0 && proven == version));
     }
 
     Routed olderBy(int seconds) {
-        return new Routed(catalog, offset, age + seconds, proof, version, endedAt);
+        return new Routed(catalog, offset, age + seconds, proof, version, endedAt, proven);
     }
 
     /** What an edge with that catalog would send to a later owner. The binding's ceiling has covered any raise since. */

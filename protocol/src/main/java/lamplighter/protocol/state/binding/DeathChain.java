@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ public record DeathChain(@JsonValue List<Death> deaths) {
 
     /** What set an app off on one box, such as a request that is sent again, reaches it on the next within so many seconds. */
     private static final int PROMPTLY = 10;
+
+    private static final int A_CROWD = 3;
 
     /**
      * @param silent false if only its agent died
@@ -126,6 +129,18 @@ public record DeathChain(@JsonValue List<Death> deaths) {
     public boolean showsNoPatternIn(int age, int ageBefore, Roster roster) {
         long alike = Math.max(roster.timings().lease().toSeconds(), age / 10);
         return deaths.size() == 2 && ageBefore > 0 && age > PROMPTLY && Math.abs(age - ageBefore) > alike;
+    }
+
+    /**
+     * At a first death, an app's age is evidence only if it sets the app apart. On a box whose apps all began lately, as in a new
+     * fleet, some app's age matches the next death's by chance. Such an app counts as old.
+     *
+     * @param othersAges of the apps in the dead box's other slots
+     */
+    public int tellingAge(int age, List<Integer> othersAges) {
+        boolean isUsual =
+                othersAges.size() >= A_CROWD && 2 * age >= Quantiles.median().compute(othersAges);
+        return deaths.size() == 1 && isUsual ? (int) LONGEST_GAP.toSeconds() : age;
     }
 
     public List<String> boxes() {

@@ -1,5 +1,6 @@
 package lamplighter.simulator.incident;
 
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Answer;
@@ -47,6 +49,46 @@ class FellowTravellersTest extends ImageIncident {
 
         assertThat(count(Event.APP_HELD_BACK)).isZero();
         assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    /** As in a drill: all apps began half a minute ago, and a box dies each time that the shop is as old again. */
+    @Test
+    void norDoDeathsAtASteadyPaceInANewFleet() {
+        openWithImages(7, 40, 40, Settings.DEFAULT.withRebalance(false));
+        for (int death = 0; death < 3; death++) {
+            killOwner();
+            runFor(29);
+        }
+
+        assertThat(count(Event.APP_HELD_BACK)).isZero();
+        assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    /** The first one's turn would outlast the wait, so both would be on trial at the next death anyway. */
+    @Test
+    void suspectsThatTurnsCannotPartWaitForNone() {
+        openWithImages(3, 9, 9, Settings.DEFAULT.withRebalance(false));
+        runFor(10);
+        List<BoxMachine> others = allBut(owner());
+        killOwner();
+        runFor(40);
+
+        BoxMachine second =
+                others.stream().max(comparingInt(box -> runsOn(box).size())).orElseThrow();
+        int late = runsOn(second).stream()
+                .map(run -> run.slot().slot())
+                .filter(slot ->
+                        !history.binding(slot).suspicion().chain().deaths().isEmpty())
+                .findFirst()
+                .orElseThrow();
+        others.forEach(box -> box.uplink().delayRequests("put " + Binding.key(late), seconds(0.5), FOR_GOOD));
+        second.powerOff();
+        runFor(15);
+
+        assertThat(IntStream.range(0, 9).mapToObj(history::binding))
+                .filteredOn(binding -> binding.suspicion().trial() != null)
+                .hasSize(2);
+        assertThat(runsOn(owner())).hasSize(9);
     }
 
     /** A new version harms from its start. Otherwise something sets the app off after a long run, and again on each heir. */
