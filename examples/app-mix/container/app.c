@@ -7,6 +7,7 @@
 //                 which it reads last.
 //   CALLS_FIRST   a URL that must answer before it does anything else
 //   PROGRAM_URL   its start is that of the real program /program, until that answers here. So must it before each write.
+//   READ_MS       how long each read waits before it answers
 //   BUSY          once started, it computes all the time.
 //
 // POST /grow fills the database, and gives 204 once it is full. GET /check reads all of it.
@@ -91,6 +92,7 @@ static void *serve(void *client) {
     } else if (begins(first, "POST ")) {
       answer(fileno(client), !getenv("PROGRAM_URL") || answers(getenv("PROGRAM_URL")) ? counter->add() : -1, generation);
     } else {
+      if (setting("READ_MS")) usleep(setting("READ_MS") * 1000);
       answer(fileno(client), counter->read(), generation);
     }
   }

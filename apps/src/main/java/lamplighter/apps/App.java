@@ -496,8 +496,7 @@ final class App {
             callOffStart();
             wakeIfWanted();
         } else {
-            visitors.takeAll()
-                    .forEach(request -> request.refuse(Refusal.OVERLOADED, "The box has no room for another app."));
+            visitors.refuseAll();
         }
     }
 

@@ -79,6 +79,11 @@ public abstract class AppRequest {
     /** Whether its edge has room for it to wait here through a long start. */
     protected abstract boolean isPatient();
 
+    /** How many visitors have begun to wait behind it at its edge, since that last told. Null if the edge keeps no line behind it. */
+    protected @Nullable Integer newlyWaiting() {
+        return null;
+    }
+
     protected abstract boolean hasEnded();
 
     /** Says that no app saw it. Its edge routes it again, unless the box is {@link Refusal#OVERLOADED}. */

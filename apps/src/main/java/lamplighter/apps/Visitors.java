@@ -1,5 +1,7 @@
 package lamplighter.apps;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests that wait for an {@link App} to take them. A start may take minutes, or wait through a whole outage of the bucket.
  * So a request that has waited for long goes back to its edge, and leaves the box's places to the apps that run (rule 14).
+ * Each edge then keeps one request here, and only tells how many wait behind it (rule 34).
  */
 final class Visitors {
     /** A run that is stopping may commit as often as it likes, while the bucket settles each within this time. */
@@ -27,10 +30,16 @@ final class Visitors {
     /** An edge sends a request that it was given back again within about a second. */
     private static final Duration COMES_BACK_WITHIN = Duration.ofSeconds(2);
 
+    /** About as long as a visitor waits. */
+    private static final Duration GIVES_UP_AFTER = Duration.ofSeconds(30);
+
     private final App app;
     private final AppTenure tenure;
     private final Scheduler traffic;
     private final Set<AppRequest> waiting = new LinkedHashSet<>();
+
+    /** Those that edges have told of since the app was last launched. */
+    private RecentCount inLines = new RecentCount(GIVES_UP_AFTER);
 
     /** Until then, requests that were given back for the start that is awaited still want it. */
     private LocalTick awaitedAtEdgesUntil = LocalTick.LONG_AGO;
@@ -49,6 +58,7 @@ final class Visitors {
 
     void add(AppRequest request) {
         waiting.add(request);
+        inLines.add(requireNonNullElse(request.newlyWaiting(), 0), traffic.now());
         giveBackIfWaitIsLong(request, areAtEdges() && awaitsStart() ? Duration.ZERO : RoutedRequest.HELD_AT_A_BOX);
         refuseIfTurnIsLate(request);
     }
@@ -74,6 +84,15 @@ final class Visitors {
         return taken;
     }
 
+    /** The box has no room to start their app. */
+    void refuseAll() {
+        for (AppRequest request : takeAll()) {
+            request.refuse(
+                    request.newlyWaiting() == null ? Refusal.OVERLOADED : Refusal.NO_ROOM,
+                    "The box has no room for another app.");
+        }
+    }
+
     /** Those of {@code apps exec}. */
     List<AppRequest> takeCommands() {
         List<AppRequest> taken = waiting.stream().filter(AppRequest::isExec).toList();
@@ -81,9 +100,9 @@ final class Visitors {
         return taken;
     }
 
-    /** How many wait on this box. */
+    /** How many wait on this box, and about how many behind those at their edges. */
     int count() {
-        return waiting.size();
+        return waiting.isEmpty() ? 0 : waiting.size() + (int) Math.round(inLines.at(traffic.now()));
     }
 
     boolean areAtEdges() {
@@ -96,6 +115,7 @@ final class Visitors {
 
     void runLaunched() {
         awaitsCommitSince = null;
+        inLines = new RecentCount(GIVES_UP_AFTER);
     }
 
     boolean haveAwaitedCommitFor(Duration span) {

@@ -178,6 +178,11 @@ final class AdmittedRequest extends AppRequest implements Observer {
     }
 
     @Override
+    protected @Nullable Integer newlyWaiting() {
+        return requireNonNull(exchange.envelope()).newlyWaiting();
+    }
+
+    @Override
     protected boolean takePlace(boolean toWait) {
         releasePlace();
         place = places.take(route().app().id().text(), toWait);

@@ -52,7 +52,7 @@ sealed class ProxiedRequest extends RoutedRequest implements Observer, Scheduler
     @Override
     protected void forward(Decision.Forward route) {
         sent = route;
-        exchange.forward(Proxy.upstream(route.owner()), new Envelope(route.route(), isPatient()));
+        exchange.forward(Proxy.upstream(route.owner()), new Envelope(route.route(), isPatient(), newlyWaiting()));
     }
 
     @Override
@@ -80,15 +80,14 @@ sealed class ProxiedRequest extends RoutedRequest implements Observer, Scheduler
 
     @Override
     public void refused(Exchange waiting, String reason) {
-        noteRefusal();
         Refusal refusal = Refusals.named(reason);
-        if (refusal != null && refusal != Refusal.OVERLOADED && refusal != Refusal.UNREACHABLE) {
+        if (refusal != null && refusal != Refusal.UNREACHABLE) {
             metrics.rerouted();
             refusedByBox(refusal);
-        } else if (refusal == Refusal.OVERLOADED && takesTurns()) {
-            metrics.rerouted();
-            shedByBox();
-        } else if (reason.equals(Answers.CLOSING) || reason.equals(Answers.UNTRUSTED)) {
+            return;
+        }
+        noteRefusal();
+        if (reason.equals(Answers.CLOSING) || reason.equals(Answers.UNTRUSTED)) {
             unreachable(waiting, reason);
         } else {
             refuseIfUnseen(() -> exchange.refuse(

@@ -29,7 +29,7 @@ public final class Refusals {
             case STARTING -> "This edge is starting.";
             case BUCKET_AWAY -> "The bucket cannot be reached.";
             case UNREACHABLE -> "The app's box takes no connection.";
-            case OVERLOADED, WAKING -> "Too many requests are waiting.";
+            case OVERLOADED, WAKING, NO_ROOM -> "Too many requests are waiting.";
             case DAMAGED -> "The bucket is damaged, and awaits recovery.";
         };
     }

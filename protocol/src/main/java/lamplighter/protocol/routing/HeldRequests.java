@@ -3,8 +3,11 @@ package lamplighter.protocol.routing;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that waits for a planned move takes none of these places, since a move is to fail none that its app could have
  * had under way. Its share of the edge's connections bounds it, as it does those.
  *
- * <p>A request whose app is slow to start is held too, though it waits at the box. That takes a connection to the box, so only
- * a sixth as many have a <em>seat</em> there, and the rest wait here.
+ * <p>A request whose app is slow to start is held too, in its {@link Line}. One of each line waits at the box. That takes a
+ * connection to the box, so only a sixth as many may have such a <em>seat</em>.
  */
 public final class HeldRequests {
     /**
@@ -48,12 +51,19 @@ public final class HeldRequests {
 
     private static final int PLACES_PER_SEAT = 6;
 
+    /** Every request takes the lock of its box's lines, so boxes are spread over this many. */
+    private static final int LOCKS = 64;
+
+    private final List<Lines> lines = Stream.generate(Lines::new).limit(LOCKS).toList();
     private final Pool places;
     private final Pool seats;
     private final Duration timeout;
 
     /** By app, oldest first. */
     private final LinkedHashMap<String, LocalTick> releasedAt = new LinkedHashMap<>();
+
+    /** Until then an app may have been released lately. It spares other requests the lock. */
+    private volatile LocalTick anyCatchesUpUntil = LocalTick.LONG_AGO;
 
     private int moving;
 
@@ -99,13 +109,22 @@ public final class HeldRequests {
 
     synchronized void releasedFromAMove(String app, LocalTick now) {
         releasedAt.putLast(app, now);
+        anyCatchesUpUntil = anyCatchesUpUntil.orLater(now.plus(CATCHING_UP));
         while (releasedAt.firstEntry().getValue().plus(CATCHING_UP).isBefore(now)) {
             releasedAt.pollFirstEntry();
         }
     }
 
-    synchronized boolean releasedLately(String app, LocalTick now) {
-        return now.isBefore(releasedAt.getOrDefault(app, LocalTick.LONG_AGO).plus(CATCHING_UP));
+    boolean releasedLately(String app, LocalTick now) {
+        return now.isBefore(anyCatchesUpUntil) && now.isBefore(lastReleased(app).plus(CATCHING_UP));
+    }
+
+    private synchronized LocalTick lastReleased(String app) {
+        return releasedAt.getOrDefault(app, LocalTick.LONG_AGO);
+    }
+
+    Line.Ticket ticket(Lines.Key key, LocalTick arrived, Scheduler scheduler, Runnable called) {
+        return lines.get(Math.floorMod(key.box().hashCode(), LOCKS)).ticket(key, arrived, scheduler, called);
     }
 
     private void add(Account account, int change) {

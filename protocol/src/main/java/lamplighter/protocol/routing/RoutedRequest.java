@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * but for no more than one reply timeout in all, however often it is given back.
  * It begins anew whenever its box says that a move is yet to come, since only the box knows how long open requests may take.
  *
+ * <p>It goes to its box by way of its app's {@link Line}, where it may wait for a start or for room, or be refused in the box's stead.
+ *
  * <p>A subclass does the I/O, and calls everything here on the one thread that the request belongs to.
  */
 public abstract class RoutedRequest {
@@ -36,8 +38,6 @@ public abstract class RoutedRequest {
     private static final Duration UNDELIVERED_TIMEOUT = Duration.ofSeconds(10);
     /** A box that dropped a read, and is still not suspected after this long, is alive. The read is not sent again. */
     private static final Duration SUSPECTED_WITHIN = Duration.ofSeconds(1);
-    /** How often a request with no seat at the box asks whether its app has started. */
-    private static final Duration WAKE_POLL = Duration.ofSeconds(1);
 
     /** In case it is the read that kills boxes. */
     private static final int MOST_RESENDS = 2;
@@ -48,6 +48,8 @@ public abstract class RoutedRequest {
 
     /** A read of the catalog that has every hostname whose addition was confirmed before this request came. */
     private final long read;
+
+    private LocalTick arrived = LocalTick.LONG_AGO;
 
     private Decision.@Nullable Forward tried;
     private LocalTick sentAt = LocalTick.LONG_AGO;
@@ -65,6 +67,13 @@ public abstract class RoutedRequest {
     private @Nullable Duration waited;
     private HeldRequests.@Nullable Account place;
     private HeldRequests.@Nullable Account seat;
+    private Line.@Nullable Ticket ticket;
+    private @Nullable Integer newlyWaiting;
+
+    /** Since when it has been in line for a start, and until when it may be. */
+    private @Nullable LocalTick inLineSince;
+
+    private @Nullable LocalTick inLineUntil;
     private boolean awaiting;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
 
@@ -101,7 +110,10 @@ public abstract class RoutedRequest {
     /** Starts the request, or starts it again if it was taken back before any of it was sent. */
     public final void route() {
         if (waitingSince == null) {
-            waitingSince = scheduler().now();
+            arrived = scheduler().now();
+            waitingSince = arrived;
+        } else if (place == null) {
+            leaveLine();
         }
         act(routing.route(hostname, read));
     }
@@ -109,14 +121,23 @@ public abstract class RoutedRequest {
     /** The reply has begun. Its box says from which version of the binding, unless the reply is an interim one or an error of its own. */
     protected final void noteReply(@Nullable BindingVersion version) {
         leaveSeat();
+        noteAnswer();
         if (tried != null) {
             routing.answered(tried, version, sentAt, scheduler().now());
         }
     }
 
-    /** The box has answered, though no app has. */
+    /** The box has refused the request for good. */
     protected final void noteRefusal() {
         routing.replied(requireNonNull(tried).owner());
+        noteAnswer();
+    }
+
+    /** Those who wait behind it for a start go on, and get answers of their own. */
+    private void noteAnswer() {
+        if (ticket != null) {
+            ticket.answered(scheduler().now());
+        }
     }
 
     /** Whether the box may keep it for as long as its app takes to start. */
@@ -124,9 +145,17 @@ public abstract class RoutedRequest {
         return seat != null;
     }
 
-    /** The box's gate turned the request away. */
+    /**
+     * While its app is starting: how many visitors have begun to wait at this edge since the box was last told. The box is then to
+     * say when the app gets this request. Otherwise null.
+     */
+    protected final @Nullable Integer newlyWaiting() {
+        return newlyWaiting;
+    }
+
+    /** The box gave the request back. */
     protected final void refusedByBox(Refusal refusal) {
-        noteRefusal();
+        routing.replied(requireNonNull(tried).owner());
         undeliveredSince = null;
         if (refusal == Refusal.MOVING) {
             beforeTheMove = beforeTheMove.plus(scheduler().now().since(requireNonNull(waitingSince)));
@@ -138,26 +167,16 @@ public abstract class RoutedRequest {
         if (refusal == Refusal.STALE_CATALOG) {
             routing.catalogIsStale();
         }
-        if (refusal == Refusal.WAKING) {
-            awaitStart(requireNonNull(tried));
-        } else {
-            routeAgain(refusal, held.timeout());
+        switch (refusal) {
+            case WAKING -> requireNonNull(ticket).waking(scheduler().now());
+            case OVERLOADED -> requireNonNull(ticket).shed(scheduler().now());
+            case NO_ROOM -> requireNonNull(ticket).dismissAll(scheduler().now());
+            default -> {
+                routeAgain(refusal, held.timeout());
+                return;
+            }
         }
-    }
-
-    /** Starts can take minutes after a site is lost, and those who wait for them must leave connections to the others. */
-    private void awaitStart(Decision.Forward route) {
-        boolean boxIsFull = isPatient();
-        Decision decision = routing.route(hostname, read);
-        var account = new HeldRequests.Account(route.app(), route.owner().incarnation(), takesTurns());
-        if (!decision.equals(route)) {
-            act(decision);
-        } else if (!boxIsFull && held.takeSeat(account)) {
-            seat = account;
-            send(route);
-        } else {
-            hold(route, account.moving() ? Refusal.MOVING : Refusal.OVERLOADED, held.timeout(), WAKE_POLL);
-        }
+        act(routing.route(hostname, read));
     }
 
     private void leaveSeat() {
@@ -167,17 +186,18 @@ public abstract class RoutedRequest {
         }
     }
 
-    /** The box had no room for it. The requests that a planned move has held come together, so they go in turn. */
-    protected final void shedByBox() {
-        noteRefusal();
-        undeliveredSince = null;
-        routeAgain(Refusal.OVERLOADED, held.timeout());
+    private void leaveLine() {
+        leaveOutItsTimeInLine();
+        if (ticket != null) {
+            ticket.leave(scheduler().now());
+            ticket = null;
+            inLineUntil = null;
+        }
     }
 
-    /** Whether it has waited for a planned move, or has met the requests that did. */
-    protected final boolean takesTurns() {
-        return awaitedAMove
-                || held.releasedLately(requireNonNull(tried).app(), scheduler().now());
+    /** Whether it has waited for a planned move, or has met the requests that did. Those come together, so they go in turn. */
+    private boolean takesTurns(Decision.Forward route) {
+        return awaitedAMove || held.releasedLately(route.app(), scheduler().now());
     }
 
     /** The box took no connection, or closed one before it read the request. */
@@ -223,6 +243,7 @@ public abstract class RoutedRequest {
     protected final @Nullable Duration finish() {
         leaveSeat();
         stopWaiting();
+        leaveLine();
         return waited;
     }
 
@@ -230,9 +251,18 @@ public abstract class RoutedRequest {
     private void leaveOutItsAppsStart() {
         Duration forTheFleet =
                 Spans.max(HELD_AT_A_BOX, routing.silenceOf(requireNonNull(tried).owner()));
-        Duration start = Spans.min(
-                scheduler().now().leftAt(sentAt.plus(forTheFleet)),
-                replyTimeout().minus(leftOut));
+        leaveOut(scheduler().now().leftAt(sentAt.plus(forTheFleet)));
+    }
+
+    private void leaveOutItsTimeInLine() {
+        if (inLineSince != null) {
+            leaveOut(scheduler().now().since(inLineSince));
+            inLineSince = null;
+        }
+    }
+
+    private void leaveOut(Duration forAStart) {
+        Duration start = Spans.min(forAStart, replyTimeout().minus(leftOut));
         leftOut = leftOut.plus(start);
         waitingSince = requireNonNull(waitingSince).plus(start);
     }
@@ -242,6 +272,9 @@ public abstract class RoutedRequest {
         if (!decision.equals(tried)) {
             undeliveredSince = null;
         }
+        if (ticket != null && !(decision instanceof Decision.Forward route && ticket.isFor(keyOf(route)))) {
+            leaveLine();
+        }
         switch (decision) {
             case Decision.Forward route -> {
                 if (droppedBy.contains(route.owner().incarnation())) {
@@ -250,8 +283,7 @@ public abstract class RoutedRequest {
                     // After an outage an app may have more requests held than its share. They go in turn.
                     hold(route, Refusal.OVERLOADED, held.timeout(), nextPause());
                 } else {
-                    stopWaiting();
-                    send(route);
+                    approach(route);
                 }
             }
             case Decision.Hold(Refusal reason) -> {
@@ -271,8 +303,54 @@ public abstract class RoutedRequest {
         }
     }
 
-    private void send(Decision.Forward route) {
+    private static Lines.Key keyOf(Decision.Forward route) {
+        return new Lines.Key(route.owner().incarnation(), route.app());
+    }
+
+    private void approach(Decision.Forward route) {
         knewOwner = true;
+        LocalTick now = scheduler().now();
+        if (ticket == null) {
+            ticket = held.ticket(keyOf(route), arrived, scheduler(), this::called);
+            String awaited = place == null ? null : place.box();
+            if (awaited != null && !awaited.equals(route.owner().incarnation())) {
+                ticket.expectStart(now);
+            }
+        }
+        boolean takesTurns = takesTurns(route);
+        switch (ticket.ask(now, takesTurns, place != null, () -> takeSeat(route, takesTurns))) {
+            case GO -> send(route);
+            case WAIT -> waitInLine(route, takesTurns && ticket.isStarting(), now);
+            case REFUSE -> giveUp(Refusal.OVERLOADED);
+        }
+    }
+
+    /** Starts can take minutes after a site is lost, and those who wait for them must leave connections to the others. */
+    private boolean takeSeat(Decision.Forward route, boolean takesTurns) {
+        var account = new HeldRequests.Account(route.app(), route.owner().incarnation(), takesTurns);
+        seat = held.takeSeat(account) ? account : null;
+        return seat != null;
+    }
+
+    private void waitInLine(Decision.Forward route, boolean forAMove, LocalTick now) {
+        if (requireNonNull(ticket).awaitsStart()) {
+            inLineUntil = inLineUntil == null ? now.plus(replyTimeout().minus(leftOut)) : inLineUntil;
+            inLineSince = inLineSince == null ? now : inLineSince;
+        }
+        Duration timeout = inLineUntil == null ? held.timeout() : inLineUntil.since(requireNonNull(waitingSince));
+        hold(route, forAMove ? Refusal.MOVING : Refusal.OVERLOADED, timeout, timeout);
+    }
+
+    private void called() {
+        if (place != null) {
+            route();
+        }
+    }
+
+    private void send(Decision.Forward route) {
+        stopWaiting();
+        leaveOutItsTimeInLine();
+        newlyWaiting = requireNonNull(ticket).takeNews();
         tried = route;
         sentAt = scheduler().now();
         if (awaitedAMove) {
@@ -291,6 +369,8 @@ public abstract class RoutedRequest {
     }
 
     private void routeAgain(Refusal reason, Duration timeout) {
+        noteAnswer();
+        leaveLine();
         Decision decision = routing.route(hostname, read);
         if (decision.equals(tried)) {
             hold(decision, reason, timeout, nextPause());
@@ -339,13 +419,12 @@ public abstract class RoutedRequest {
 
     private void woken() {
         awaiting = false;
-        if (place != null) {
-            route();
-        }
+        called();
     }
 
     private void giveUp(Refusal reason) {
         stopWaiting();
+        leaveLine();
         refuseIfUnseen(() -> refuse(reason));
     }
 

@@ -5,17 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import lamplighter.protocol.Fleets;
 import lamplighter.protocol.TestWorld;
-import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
-import lamplighter.protocol.state.app.AppId;
-import lamplighter.protocol.state.app.AppRef;
-import lamplighter.protocol.state.app.Route;
-import lamplighter.protocol.state.cluster.Settings;
-import lamplighter.protocol.state.link.BindingVersion;
 import lamplighter.protocol.state.link.Refusal;
-import lamplighter.protocol.state.roster.Member;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -90,51 +82,5 @@ class RoutedRequestTest {
         protected void fail() {
             throw new AssertionError("no app has seen it");
         }
-    }
-
-    private static final class OneOwner implements Routing {
-        private final Decision decision = new Decision.Forward(
-                new Route("shop.example", new AppRef(new AppId("a".repeat(32)), "shop"), 0, 1, 1, 1),
-                Fleets.member(1, 1, 1));
-
-        @Override
-        public long nextRead() {
-            return 1;
-        }
-
-        @Override
-        public Decision route(String hostname, long read) {
-            return decision;
-        }
-
-        @Override
-        public void catalogIsStale() {}
-
-        @Override
-        public void await(String hostname, Decision current, Runnable retry) {}
-
-        @Override
-        public Settings settings() {
-            return Settings.DEFAULT;
-        }
-
-        @Override
-        public HeldRequests.Account account(String hostname, Refusal reason) {
-            return new HeldRequests.Account(null, null);
-        }
-
-        @Override
-        public void replied(Member box) {}
-
-        @Override
-        public void answered(Decision.Forward route, @Nullable BindingVersion version, LocalTick sent, LocalTick now) {}
-
-        @Override
-        public Duration silenceOf(Member box) {
-            return Duration.ZERO;
-        }
-
-        @Override
-        public void dialFailed(String incarnation) {}
     }
 }

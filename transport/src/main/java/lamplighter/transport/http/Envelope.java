@@ -15,14 +15,22 @@ import org.jspecify.annotations.Nullable;
  * A box of 0.6.1 finds no route in that, and so gives it to no app.
  *
  * @param patient whether it may wait at the box for as long as its app takes to start
+ * @param newlyWaiting null, unless the edge holds its app's other requests until the app gets this one, which the box then says
+ *     with a 102. It is how many have begun to wait there since the edge last told.
  */
-public record Envelope(Route route, boolean patient) {
+public record Envelope(
+        Route route, boolean patient, @Nullable Integer newlyWaiting) {
+    private static final AsciiString WAITING = AsciiString.cached("lamplighter-waiting");
     private static final AsciiString PATIENT = AsciiString.cached("lamplighter-patient");
     private static final AsciiString ROUTE = AsciiString.cached("lamplighter-route");
     private static final AsciiString EXEC_ROUTE = AsciiString.cached("lamplighter-exec-route");
     private static final AsciiString PROOF = AsciiString.cached("lamplighter-proof");
     private static final AsciiString REPLY_TIMEOUT = AsciiString.cached("lamplighter-reply-timeout");
     private static final Duration USUAL_REPLY_TIMEOUT = Duration.ofMinutes(1);
+
+    public Envelope(Route route, boolean patient) {
+        this(route, patient, null);
+    }
 
     /** Tells the box if the edge awaits a reply for less than the usual time. */
     static void writeReplyTimeout(Duration timeout, HttpHeaders headers) {
@@ -51,6 +59,11 @@ public record Envelope(Route route, boolean patient) {
         } else {
             headers.remove(PATIENT);
         }
+        if (newlyWaiting != null) {
+            headers.setInt(WAITING, newlyWaiting);
+        } else {
+            headers.remove(WAITING);
+        }
         if (route.proof() == Route.NO_PROOF) {
             headers.remove(PROOF);
         } else {
@@ -78,7 +91,8 @@ public record Envelope(Route route, boolean patient) {
                             Long.parseLong(fields[2]),
                             Long.parseLong(fields[3]),
                             headers.getInt(PROOF, Route.NO_PROOF)),
-                    headers.contains(PATIENT));
+                    headers.contains(PATIENT),
+                    headers.getInt(WAITING));
         } catch (IllegalArgumentException _) {
             return null;
         }

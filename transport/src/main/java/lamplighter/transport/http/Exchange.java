@@ -388,6 +388,10 @@ public final class Exchange {
         if (attempt != null && !attempt.upstream().isBox()) {
             sentFrom = (InetSocketAddress) connection.channel.localAddress();
             upload.commit();
+            if (envelope != null && envelope.newlyWaiting() != null) {
+                // Its edge holds the app's other requests until it hears this, and the answer may be a long poll's.
+                reply.sendUnchecked(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
+            }
             if (expectation.awaitsApp() && upload.receivedBytes() == 0) {
                 loop.after(Expectation.APP_TIMEOUT.toNanos(), this::askForBody);
             } else {

@@ -22,6 +22,8 @@ public enum Refusal {
     BUCKET_AWAY,
     /** The app is starting, and the edge has not said that the request may wait at the box. No client is told this. */
     WAKING,
+    /** The box has no room to start the app. Only an edge that keeps a line for it is told this, and its clients hear of overload. */
+    NO_ROOM,
     /** The box takes no new connection. */
     UNREACHABLE,
     /** There is no place left to hold the request in. */

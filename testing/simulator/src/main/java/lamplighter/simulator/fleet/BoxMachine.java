@@ -24,6 +24,7 @@ public final class BoxMachine extends Machine {
     final ModelLogbook logbook;
 
     private final Hardware hardware;
+    private final ModelRelay relay;
     private final String address;
     private final boolean dialsOut;
     private final double weight;
@@ -39,12 +40,17 @@ public final class BoxMachine extends Machine {
         this.dialsOut = fleet.dialsOut(fleet.boxes().size());
         this.weight = weight;
         this.hardware = new Hardware(world.timeline(), size);
+        this.relay = new ModelRelay(hardware);
         this.logbook = new ModelLogbook(this, address);
         this.agent = newAgent();
     }
 
     public Hardware hardware() {
         return hardware;
+    }
+
+    public ModelRelay relay() {
+        return relay;
     }
 
     public Profile profile() {

@@ -28,6 +28,10 @@ final class BoxRequest extends AppRequest {
             return true;
         }
 
+        default @Nullable Integer newlyWaiting() {
+            return null;
+        }
+
         default void served(BindingVersion version) {}
 
         default void refused(Refusal why) {}
@@ -44,6 +48,7 @@ final class BoxRequest extends AppRequest {
     private final Sender sender;
     private Runnable leaves = () -> {};
     private long reachedAppAt;
+    private boolean hasPlace;
     private boolean ended;
 
     BoxRequest(Agent agent, AppTenure tenure, Route route, Kind kind, Sender sender) {
@@ -95,6 +100,10 @@ final class BoxRequest extends AppRequest {
 
     /** From its app. */
     void reply(boolean success, Runnable ifItLeaves) {
+        agent.machine().relay().passOn(agent.apps().traffic, () -> takeReply(success, ifItLeaves));
+    }
+
+    private void takeReply(boolean success, Runnable ifItLeaves) {
         leaves = ifItLeaves;
         replyCame();
         noteFinished();
@@ -126,6 +135,11 @@ final class BoxRequest extends AppRequest {
     }
 
     @Override
+    protected @Nullable Integer newlyWaiting() {
+        return sender.newlyWaiting();
+    }
+
+    @Override
     protected void resumeReply() {
         if (!ended && replyMayLeave()) {
             leaves.run();
@@ -140,7 +154,16 @@ final class BoxRequest extends AppRequest {
 
     @Override
     protected boolean takePlace(boolean toWait) {
-        return true;
+        releasePlace();
+        hasPlace = !toWait && agent.machine().relay().takePlace(routed.app().id());
+        return toWait || hasPlace;
+    }
+
+    private void releasePlace() {
+        if (hasPlace) {
+            hasPlace = false;
+            agent.machine().relay().releasePlace(routed.app().id());
+        }
     }
 
     @Override
@@ -184,6 +207,7 @@ final class BoxRequest extends AppRequest {
     private void end(Runnable tell) {
         if (!ended) {
             ended = true;
+            releasePlace();
             tell.run();
             noteEnded();
         }

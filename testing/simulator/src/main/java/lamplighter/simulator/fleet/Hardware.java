@@ -18,6 +18,7 @@ import lamplighter.simulator.kernel.Timeline;
 public final class Hardware implements Machine {
     private static final double START_WEIGHT = 0.05;
     private static final double ORPHAN_WEIGHT = 0.25;
+    private static final double AGENT_WEIGHT = 9;
     private static final double IDLE_AVERAGED_OVER = 50 * Timeline.MILLISECOND;
     private static final long OVERRUN_SEEN_WITHIN = 20 * Timeline.MILLISECOND;
 
@@ -95,6 +96,15 @@ public final class Hardware implements Machine {
         long rivals = computing.stream().filter(other -> !other.starting).count();
         var share =
                 new Share(cost, urgency == Urgency.ORPHAN ? ORPHAN_WEIGHT * Math.max(1, rivals) : START_WEIGHT, killed);
+        shares.add(share);
+        return share;
+    }
+
+    /** For the agent's own work, which goes before the runs'. */
+    Share openForAgent() {
+        var share = new Share(AppCost.FREE, 0, () -> {});
+        share.starting = false;
+        share.servingWeight = AGENT_WEIGHT;
         shares.add(share);
         return share;
     }
@@ -177,6 +187,7 @@ public final class Hardware implements Machine {
         private final Runnable killed;
         private final Queue<Job> jobs = new ArrayDeque<>();
         private boolean starting = true;
+        private double servingWeight = 1;
         private double rate;
         private double computed;
         private double waited;
@@ -189,7 +200,7 @@ public final class Hardware implements Machine {
         }
 
         private double weight() {
-            return starting ? startWeight : 1;
+            return starting ? startWeight : servingWeight;
         }
 
         /** Its jobs are done in turn. */

@@ -25,6 +25,7 @@ final class SimulatedRequest extends RoutedRequest {
         final Agent agent;
         final Pipe back;
         final boolean patient = SimulatedRequest.this.isPatient();
+        final @Nullable Integer newlyWaiting = SimulatedRequest.this.newlyWaiting();
         boolean sent;
 
         Attempt(Decision.Forward route) {
@@ -40,6 +41,18 @@ final class SimulatedRequest extends RoutedRequest {
                 edge.fleet.observer().admittedAgain(agent, route, admittedUnder, write);
             }
             admittedUnder = route;
+            if (newlyWaiting != null) {
+                back.send(process, () -> {
+                    if (equals(underWay)) {
+                        noteReply(null);
+                    }
+                });
+            }
+        }
+
+        @Override
+        public @Nullable Integer newlyWaiting() {
+            return newlyWaiting;
         }
 
         @Override
@@ -58,18 +71,7 @@ final class SimulatedRequest extends RoutedRequest {
         @Override
         public void refused(Refusal why) {
             edge.world.counters().add(why);
-            answer(() -> {
-                if (why != Refusal.OVERLOADED) {
-                    refusedByBox(why);
-                    return;
-                }
-                noteRefusal();
-                if (takesTurns()) {
-                    shedByBox();
-                } else {
-                    refuseIfUnseen(() -> refuse(why));
-                }
-            });
+            answer(() -> refusedByBox(why));
         }
 
         @Override
@@ -86,6 +88,7 @@ final class SimulatedRequest extends RoutedRequest {
         }
 
         void answer(Runnable onEdge) {
+            agent.machine().relay().answered();
             back.send(process, () -> {
                 if (equals(underWay)) {
                     leaveBox();
@@ -230,7 +233,7 @@ final class SimulatedRequest extends RoutedRequest {
             if (refused) {
                 attempt.answer(() -> dialFailed(attempt.route));
             } else if (agent.process().isAlive()) {
-                agent.apps().traffic.execute(() -> knock(attempt));
+                agent.machine().relay().read(() -> agent.apps().traffic.execute(() -> knock(attempt)));
             } else {
                 attempt.answer(this::drop);
             }

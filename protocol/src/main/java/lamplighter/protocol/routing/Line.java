@@ -1,0 +1,348 @@
+package lamplighter.protocol.routing;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import lamplighter.protocol.kernel.time.LocalTick;
+import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Spans;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edge's requests for one app at one box. Those that the box cannot serve yet wait here, so that its load follows what it serves
+ * (rule 34). A line only delays requests that no app has seen. journal/waiting-at-the-edge.md has the designs that lost.
+ *
+ * <pre>
+ * any         -> STARTING     the box says that the app is starting, or requests have waited for a new owner that has answered none
+ * STARTING    -> CATCHING_UP  the box gives the app a request, or has another answer than to wait
+ * CATCHING_UP -> FLOWING      all that waited have been answered, or after ten seconds
+ * </pre>
+ *
+ * <p>While the app starts, one request has a seat at the box, and the box says when the app gets it. Another goes now and then, to
+ * tell the box how many have come, and in case there is no seat. Afterwards a few go at a time, oldest first, and each answer lets the
+ * next one go. That window widens with time, whatever the answers do, since those of a slow app or a long poll may be far off. In every
+ * state but the first, the box's {@link Ceiling} holds too.
+ */
+final class Line {
+    enum Verdict {
+        GO,
+        WAIT,
+        REFUSE
+    }
+
+    private enum Pace {
+        FLOWING,
+        STARTING,
+        CATCHING_UP
+    }
+
+    private enum State {
+        IDLE,
+        QUEUED,
+        /** It has been let go, and counts against the window until its answer begins. */
+        ON_ITS_TURN,
+        SEATED,
+        /** At the box, with no turn. */
+        OPEN,
+        DISMISSED
+    }
+
+    /** How often the box is asked while no request has a seat. With one, the pause grows with the line's age. */
+    private static final Duration POLL = Duration.ofSeconds(1);
+
+    private static final Duration LONGEST_POLL = Duration.ofSeconds(4);
+    private static final int FIRST_WINDOW = 4;
+    private static final Duration WINDOW_DOUBLES_IN = Duration.ofMillis(400);
+    private static final Duration CATCHES_UP_WITHIN = Duration.ofSeconds(10);
+
+    /** Time alone widens the window and lifts the ceiling, so the first in line is looked at this often. */
+    private static final Duration REVIEW = Duration.ofMillis(50);
+
+    private final Lines lines;
+    private final Lines.Key key;
+    private final TreeSet<Ticket> queue =
+            new TreeSet<>(Comparator.<Ticket, LocalTick>comparing(ticket -> ticket.arrived)
+                    .thenComparingLong(ticket -> ticket.number));
+
+    private Pace pace = Pace.FLOWING;
+    private LocalTick since = LocalTick.LONG_AGO;
+
+    /** When the box last gave a request back for the start. */
+    private LocalTick askedAt = LocalTick.LONG_AGO;
+
+    private LocalTick noSeatUntil = LocalTick.LONG_AGO;
+    private @Nullable LocalTick reviewAt;
+    private boolean hasAnswered;
+    private long issued;
+    private int tickets;
+    private int open;
+    private int turns;
+    private int seated;
+
+    /** How many have joined since the box was last told. */
+    private int untold;
+
+    Line(Lines lines, Lines.Key key) {
+        this.lines = lines;
+        this.key = key;
+    }
+
+    /** One request's, from when it is routed to this box until it ends or is routed again. Its request's thread calls it. */
+    final class Ticket {
+        private final LocalTick arrived;
+        private final long number = issued++;
+        private final Scheduler scheduler;
+        private final Runnable called;
+        private State state = State.IDLE;
+        private boolean hasWaited;
+        private boolean outlastsNoRoom;
+
+        Ticket(LocalTick arrived, Scheduler scheduler, Runnable called) {
+            this.arrived = arrived;
+            this.scheduler = scheduler;
+            this.called = called;
+            tickets++;
+        }
+
+        boolean isFor(Lines.Key other) {
+            return key.equals(other);
+        }
+
+        /** The request has waited for this box to become the owner, so its app has probably not started. */
+        void expectStart(LocalTick now) {
+            synchronized (lines) {
+                if (pace == Pace.FLOWING && !hasAnswered) {
+                    awaitStart(now);
+                }
+            }
+        }
+
+        /**
+         * A newcomer that finds the box full is refused, unless the app is catching up.
+         *
+         * @param ofAMove whether it belongs to a planned move, which is to fail no request
+         * @param isHeld whether it has been waiting at this edge
+         * @param takeSeat takes one of the edge's seats, if there is any
+         */
+        Verdict ask(LocalTick now, boolean ofAMove, boolean isHeld, BooleanSupplier takeSeat) {
+            synchronized (lines) {
+                outlastsNoRoom = ofAMove;
+                return switch (state) {
+                    case IDLE -> join(now, ofAMove || isHeld, takeSeat);
+                    case QUEUED -> Verdict.WAIT;
+                    case ON_ITS_TURN, SEATED, OPEN -> Verdict.GO;
+                    case DISMISSED -> Verdict.REFUSE;
+                };
+            }
+        }
+
+        private Verdict join(LocalTick now, boolean waitsForRoom, BooleanSupplier takeSeat) {
+            endCatchingUp(now);
+            if (pace == Pace.STARTING) {
+                // Only a newcomer sits, since the box counts a request's time from when it comes.
+                if (seated == 0 && !hasWaited && !now.isBefore(noSeatUntil) && takeSeat.getAsBoolean()) {
+                    hasWaited = true;
+                    become(State.SEATED);
+                    return Verdict.GO;
+                }
+            } else if (queue.isEmpty() && mayLetOneGo(now)) {
+                become(pace == Pace.FLOWING ? State.OPEN : State.ON_ITS_TURN);
+                return Verdict.GO;
+            } else if (pace == Pace.FLOWING && !waitsForRoom && !hasWaited) {
+                return Verdict.REFUSE;
+            }
+            untold += hasWaited ? 0 : 1;
+            hasWaited = true;
+            become(State.QUEUED);
+            advance(now);
+            return Verdict.WAIT;
+        }
+
+        boolean isStarting() {
+            synchronized (lines) {
+                return pace == Pace.STARTING;
+            }
+        }
+
+        /** Whether its wait is for its app's start, or behind those who waited for that. */
+        boolean awaitsStart() {
+            synchronized (lines) {
+                return pace != Pace.FLOWING;
+            }
+        }
+
+        /** For a request that is about to be sent: how many visitors the box is to be told of. Null unless the app is starting. */
+        @Nullable
+        Integer takeNews() {
+            if (!hasWaited) {
+                return null;
+            }
+            synchronized (lines) {
+                if (pace != Pace.STARTING) {
+                    return null;
+                }
+                int news = untold;
+                untold = 0;
+                return news;
+            }
+        }
+
+        /** The app has the request, or the box has answered it with something else than a reason to wait in line. */
+        void answered(LocalTick now) {
+            synchronized (lines) {
+                hasAnswered = true;
+                if (pace == Pace.STARTING) {
+                    pace = Pace.CATCHING_UP;
+                    since = now;
+                    untold = 0;
+                }
+                if (state != State.IDLE) {
+                    become(State.OPEN);
+                }
+                advance(now);
+            }
+        }
+
+        /** The box gave it back, since its app is starting. */
+        void waking(LocalTick now) {
+            synchronized (lines) {
+                if (pace != Pace.STARTING) {
+                    awaitStart(now);
+                }
+                givenBack(now);
+            }
+        }
+
+        /** The box had no place for it. */
+        void shed(LocalTick now) {
+            synchronized (lines) {
+                if (pace == Pace.STARTING) {
+                    givenBack(now);
+                } else {
+                    become(State.IDLE);
+                    lines.refused(key, open, now);
+                }
+            }
+        }
+
+        private void givenBack(LocalTick now) {
+            askedAt = now;
+            if (state == State.SEATED) {
+                noSeatUntil = now.plus(POLL);
+            }
+            become(State.IDLE);
+        }
+
+        /** The box has no room to start the app, which is the answer for all who wait. Those of a planned move wait on. */
+        void dismissAll(LocalTick now) {
+            synchronized (lines) {
+                givenBack(now);
+                if (!outlastsNoRoom) {
+                    become(State.DISMISSED);
+                }
+                for (Ticket other : List.copyOf(queue)) {
+                    if (!other.outlastsNoRoom) {
+                        other.call(State.DISMISSED);
+                    }
+                }
+            }
+        }
+
+        /** Call it once. */
+        void leave(LocalTick now) {
+            synchronized (lines) {
+                become(State.IDLE);
+                if (--tickets == 0) {
+                    lines.forget(key);
+                }
+                advance(now);
+            }
+        }
+
+        private void call(State next) {
+            become(next);
+            scheduler.execute(called);
+        }
+
+        private void become(State next) {
+            count(-1);
+            state = next;
+            count(1);
+        }
+
+        private void count(int change) {
+            switch (state) {
+                case IDLE, DISMISSED -> {}
+                case QUEUED -> {
+                    var _ = change > 0 ? queue.add(this) : queue.remove(this);
+                }
+                case ON_ITS_TURN, SEATED, OPEN -> {
+                    turns += state == State.ON_ITS_TURN ? change : 0;
+                    seated += state == State.SEATED ? change : 0;
+                    open += change;
+                    lines.countOpen(key, change);
+                }
+            }
+        }
+    }
+
+    private void awaitStart(LocalTick now) {
+        pace = Pace.STARTING;
+        since = now;
+        askedAt = now;
+    }
+
+    private void endCatchingUp(LocalTick now) {
+        if (pace == Pace.CATCHING_UP
+                && ((queue.isEmpty() && turns == 0)
+                        || since.plus(CATCHES_UP_WITHIN).isBefore(now))) {
+            pace = Pace.FLOWING;
+        }
+    }
+
+    private boolean mayLetOneGo(LocalTick now) {
+        return switch (pace) {
+            case FLOWING -> lines.hasRoom(key, open, now);
+            case CATCHING_UP ->
+                turns + 1 <= FIRST_WINDOW * doubled(since, WINDOW_DOUBLES_IN, now) && lines.hasRoom(key, open, now);
+            // A box of 0.7.0 does not say when its app gets a request. If it gives none back, ever more are sent.
+            case STARTING -> turns + 1 <= doubled(nextPoll(), POLL, now);
+        };
+    }
+
+    private LocalTick nextPoll() {
+        return askedAt.plus(seated == 0 ? POLL : Spans.min(Spans.max(POLL, askedAt.since(since)), LONGEST_POLL));
+    }
+
+    private static double doubled(LocalTick from, Duration every, LocalTick now) {
+        return StrictMath.pow(2, (double) now.since(from).toNanos() / every.toNanos());
+    }
+
+    private void advance(LocalTick now) {
+        endCatchingUp(now);
+        while (!queue.isEmpty() && mayLetOneGo(now)) {
+            // One that asks about a start may be kept for long, and the newest has the most time left.
+            (pace == Pace.STARTING ? queue.last() : queue.first()).call(State.ON_ITS_TURN);
+        }
+        if (queue.isEmpty()) {
+            return;
+        }
+        LocalTick due = pace == Pace.STARTING ? now.plus(REVIEW).orLater(nextPoll()) : now.plus(REVIEW);
+        if (reviewAt == null || due.isBefore(reviewAt)) {
+            reviewAt = due;
+            Scheduler scheduler = queue.first().scheduler;
+            scheduler.after(due.since(now), () -> review(due, scheduler.now()));
+        }
+    }
+
+    private void review(LocalTick due, LocalTick now) {
+        synchronized (lines) {
+            if (due.equals(reviewAt)) {
+                reviewAt = null;
+                advance(now);
+            }
+        }
+    }
+}
