@@ -248,7 +248,7 @@ Reads give the tag in the field `etag`, and in the header `ETag`.
 
 - **An app's id is a tag too.** It matches every version of that app, and every hostname that the app has. With several hostnames, each must match one of the tags.
 - **To name the app that is to get a hostname,** give its id as `app_id` in the `PUT`, or as `--expect-app-id`.
-- **Give each change its own request id,** such as a random UUID, which it must contain if the change has a secret. Using one for another change gets 409 once the first has succeeded. Before format 5, a change to a definition is known only to that app's other such changes. After a refusal you can give it again, but a change to a definition then
+- **Give each change its own request id,** such as a random UUID, which it must contain if the change has a secret. Using one for another change gets 409 once the first has begun. Before format 5 it must have succeeded, and a change to a definition is known only to that app's other such changes. After a refusal you can give it again, but a change to a definition then
   still means the app that it first found.
 - **Ids are remembered** for the next 10,000 writes of the catalog, the next eight changes to a definition, or the next 256 changes to boxes and settings that have conditions. `restore` forgets them all, and `recover` the last kind.
 - **`apps confirm-lost` stores its id as it ends.** A restart, a move and a volume's commands store their app first, and a repeat keeps to it.

@@ -13,7 +13,7 @@ beside a source that was merely out of reach made two fleets (G185).
 The operator's word is not taken while the source is seen to run. With it, the source gets 3 s to answer, since each second is one more of an outage.
 
 **Which bucket is the backup's own?** The one at its address, or one that holds the same cluster and is no copy. Backups now store the cluster's id. Those of 0.6.0 have neither, and need the word even in place.
-A bucket that the fleet has left and that was then emptied cannot be told from an empty disk. That remains.
+A bucket that the fleet has left and that was then emptied cannot be told from an empty disk, unless a box runs there. So [both need the word](bugs/X8-emptied-former-bucket.md).
 
 **A rehearsal** is one from its creation and for good, so no mistyped address turns a real fleet into one or the reverse. The fact is in the settings, for boxes and backups, and in `cluster`, for a recovery that has lost the settings.
 Its containers get secrets and scheduled wakes, since with no network they can harm nothing, and opening the secrets is what a rehearsal should prove. Nothing can confine a plain process, a driver or a library app, so those are held back.

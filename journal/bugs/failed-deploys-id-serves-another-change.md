@@ -1,11 +1,16 @@
-# The request id of a failed deploy serves another kind of change
+# The request id of a failed deploy served another kind of change (fixed)
 
-**Found by** a review of [the fix for reused ids](import-with-a-used-id-is-confirmed-and-dropped.md). It is open.
+**Found by** a review of [the fix for reused ids](import-with-a-used-id-is-confirmed-and-dropped.md).
 
-**How it shows.** A deploy fails. A deletion of the app under the same request id is made, where it should be refused.
+**How it showed.** A deploy fails. A deletion of the app under the same request id was made, where it should be refused. The same went for a set, a suspension or a restart that was interrupted.
 
-**Cause.** A change to a definition stores its id in the app's binding, where other commands do not look. It stores it in the catalog only as it ends well. So the same goes for a change that is interrupted.
+**Cause.** A change to a definition stores its id in the app's binding, where other commands do not look. It stored it in the catalog only as it ended well. Restarts, moves and edits of volumes stored a plan there first, but
+only their own repeats looked at it.
 
-**The fix that is left** is to store the id in the catalog before the change begins. It was not tried.
+**Fix.** From format 5 on, the catalog has the id as used once nothing refuses the change, and before its first write. A change that is refused earlier still leaves its id free.
 
-**Test.** `theIdOfAFailedDeployServesNoOtherChange` in the operator's `KnownGapsTest`, which is expected to fail.
+**Not built.** To count the id as used from the command's first read, which would save a write. A caller who corrects a refused change could then not keep its id.
+
+**Cost.** The write of the catalog comes before the change instead of after it. The command then reads the catalog and the binding once more.
+
+**Tests.** In `UnfinishedChangesTest`, those from `theIdOfAFailedDeployServesNoOtherChange` on.

@@ -8,6 +8,6 @@
 
 **Fix.** The archive's checksum ends the name of the `undo` snapshot, which is the stored result. A repeat reads its archive, and gets 409 if that differs. From format 5 on, a change to a definition also stores its id in the catalog as it ends.
 
-**Cost.** One more write of the catalog for such a change. If the first call never ended, or was a deploy that failed, another kind of change under its id is made and not refused.
+**Cost.** One more write of the catalog for such a change. A [later fix](failed-deploys-id-serves-another-change.md) covers a first call that never ended, or was a deploy that failed.
 
 **Tests.** `EditsTest.aRequestIdCoversTheArchive` and `theIdOfAChangeToADefinitionServesNoOtherChange`.

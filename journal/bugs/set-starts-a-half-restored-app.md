@@ -1,11 +1,15 @@
-# `apps set` starts an app whose restore was interrupted
+# `apps set` started an app whose restore was interrupted (fixed)
 
-**Found by** a review of the fixes to `restore --app`. It is open.
+**Found by** a review of the fixes to `restore --app`.
 
-**How it shows.** The restore of a living app is interrupted after it has put the volume in place. The app stays stopped, as it should. An `apps set` then lets it run, with the backup's files and the state from before the restore.
+**How it showed.** The restore of a living app is interrupted after it has put the volume in place. The app stays stopped, as it should. An `apps set` then let it run, with the backup's files and the state from before the restore.
+`status` even advised that command.
 
-**Cause.** A restore stops the app by marking it as one that awaits an operator, as a lost definition does. A new definition ends that wait, whatever began it.
+**Cause.** A restore stopped the app by marking it as one that awaits an operator, as a lost definition does. A new definition ends that wait, whatever began it.
 
-**The fix that is left** is to store that a restore began the wait, and to refuse other changes until one ends it. It was not tried.
+**Fix.** The restore's mark is a status of its own, `RESTORING`. Every change to the definition is refused while it stands, and `status` says to restore the app again or delete it. The mark outlasts a move and a recovery.
+Before format 5 it cannot be stored. An app that waits although it has a definition is then refused too, since only a restore makes such an app wait. That leaves an app with no definition unprotected until `cluster upgrade`.
 
-**Test.** `aSetDoesNotStartAnAppWhoseRestoreWasInterrupted` in the operator's `KnownGapsTest`, which is expected to fail.
+**Cost.** An operator who no longer has a backup cannot let such an app run. Its volume can still be exported.
+
+**Test.** `UnfinishedChangesTest.aSetDoesNotStartAnAppWhoseRestoreWasInterrupted`.

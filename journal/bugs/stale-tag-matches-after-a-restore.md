@@ -6,7 +6,7 @@
 
 **Cause.** The tag is the app's id and its count of changes, and the count went back.
 
-**Fix.** Every kind of restore lifts the count to the store's clock (`FreshTags`). `recover` from an old disk does not, and nor does a restore for an app with no definition.
+**Fix.** Every kind of restore lifts the count to the store's clock (`FreshTags`). After `recover`, or a whole restore of an app with no definition, [its next change does](tag-repeats-after-recover.md).
 
 **Not built.** The roster's floor in the tag. It does not change at `restore --app`, and two releases would disagree on every tag.
 

@@ -57,7 +57,7 @@ public final class RestoreCommand extends RecoveringCommand {
     @Option(
             names = "--source-is-gone",
             description =
-                    "Your word that the backup's fleet has stopped for good, for a restore into another bucket that cannot prove it.")
+                    "Your word that the backup's fleet runs in no other bucket, for a restore that cannot prove it.")
     private boolean sourceIsGone;
 
     @Option(

@@ -172,8 +172,7 @@ public final class AppDefinitions {
                             target,
                             context.sender().conditions().request(command).orElse(null),
                             limit)
-                    .runFrom(read)
-                    .thenCompose(defined -> registry.noteMade(app.id(), command).thenApply(_ -> defined));
+                    .runFrom(read);
         });
     }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.FormatCheck;
+import lamplighter.operator.FreshTags;
 import lamplighter.operator.LossWatch;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
@@ -84,9 +85,7 @@ final class AppSuspension {
             FormatCheck.require(read.roster(), Format.V4, suspends ? "suspending an app" : "resuming an app");
             AppRow row = AppDefinitions.toChange(name, read);
             var change = new AppSuspension(context, changes, registry, row.ref(), suspends, command);
-            Supplier<CompletableFuture<AppDefinitions.Defined>> whole = () -> change.runFrom(read)
-                    .thenCompose(defined ->
-                            registry.noteMade(defined.app().id(), command).thenApply(_ -> defined));
+            Supplier<CompletableFuture<AppDefinitions.Defined>> whole = () -> change.runFrom(read);
             return suspends ? LossWatch.overSlot(context, row.slot(), name, whole) : whole.get();
         });
     }
@@ -106,14 +105,15 @@ final class AppSuspension {
                         read.catalog(),
                         new Order.Define(app.id(), context.uniqueId()),
                         deadline.leftAt(context.now()),
-                        this::draft)
+                        (binding, state, catalog) -> draft(read, binding, state, catalog))
                 .thenCompose(answered -> answered.isEmpty()
                         ? beforehand.get().thenCompose(_ -> registry.read()).thenCompose(this::runFrom)
                         : confirm(row, answered.get()));
     }
 
     /** The edits to place with the order, on this very version of the binding. Empty if it is not to be placed. */
-    private Optional<List<DefinitionEdit>> draft(Binding binding, SavedState state, long catalog) {
+    private Optional<List<DefinitionEdit>> draft(
+            AppRegistry.Read read, Binding binding, SavedState state, long catalog) {
         Versions versions = state.versions();
         if (!registry.isAwaited()) {
             throw OperatorException.unavailable("the change's sender has given it up");
@@ -134,8 +134,13 @@ final class AppSuspension {
         ConditionCheck.require(conditions, "app " + app, AppDefinitions.tagOf(app, versions));
         if (versions.isSuspended() == suspends && conditions.requestId() == null) {
             return Optional.of(List.of());
+        } else if (registry.hasUnusedRequestId()) {
+            beforehand = () -> registry.useRequestId(app.id());
+            return Optional.empty();
         }
-        var edit = new DefinitionEdit.Suspend(app, Suspension.after(versions.suspension(), suspends, request));
+        Suspension last = FreshTags.forChange(
+                versions.suspension(), read.recovered(), read.roster().format());
+        var edit = new DefinitionEdit.Suspend(app, Suspension.after(last, suspends, request));
         drafted = edit.applyTo(versions);
         var edits = new ArrayList<DefinitionEdit>(List.of(edit));
         if (!suspends && versions.isSuspended() && versions.current().schedule().isPresent()) {

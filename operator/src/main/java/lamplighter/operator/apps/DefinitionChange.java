@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import lamplighter.operator.ConditionCheck;
 import lamplighter.operator.FormatCheck;
+import lamplighter.operator.FreshTags;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Orders;
 import lamplighter.operator.hosts.AppRegistry;
@@ -32,6 +33,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.DefinitionKeys;
+import lamplighter.protocol.state.app.Suspension;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.app.VolumeKeys;
 import lamplighter.protocol.state.binding.Binding;
@@ -245,6 +247,8 @@ final class DefinitionChange {
                     Order.USUAL_LIMIT);
         } else if (needsItsPlace && !ownerMayMove && !new Placed(binding, read.roster()).suitsItsClass()) {
             return waitWhile("its slot has not reached a box that it may use", limit);
+        } else if (registry.hasUnusedRequestId()) {
+            return after(() -> registry.useRequestId(app.id()));
         }
         if (ownerMayMove && home == null) {
             hasSteered = true;
@@ -267,6 +271,11 @@ final class DefinitionChange {
         if (next.schedule().isPresent()
                 && (startsAfresh || !next.schedule().equals(versions.current().schedule()))) {
             edits.addAll(registry.startOfSchedule(app));
+        }
+        Suspension lifted = FreshTags.forChange(
+                versions.suspension(), read.recovered(), read.roster().format());
+        if (!startsAfresh && lifted != null && !lifted.equals(versions.suspension())) {
+            edits.add(new DefinitionEdit.Suspend(app, lifted));
         }
         return Optional.of(edits);
     }
@@ -349,6 +358,8 @@ final class DefinitionChange {
         Versions versions = state.versions();
         if (kind != Kind.CREATE && (versions.status() == Versions.Status.LOST || (deploys() && state.lost()))) {
             throw lost(app);
+        } else if (versions.isBeingRestored()) {
+            throw OperatorException.conflict(AppRegistry.beingRestored(app.name()));
         } else if (deploys() && versions.isSuspended()) {
             throw OperatorException.conflict(
                     "app %1$s is suspended, so no version of it can be tried; use 'lamplighter apps set %1$s', or resume it first"

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Upload its volume, while it still runs.
- *   <li>Stop it, by marking it as one that awaits an operator. So it never runs with one time's code and another's data.
+ *   <li>Stop it, by marking it as one that is being restored, which takes no other definition. So it never runs with one time's code and another's data.
  *   <li>Put the volume in place, after a snapshot; then the state; and last the definition, which lets it run.
  *   <li>Add those of its hostnames that are free.
  * </ol>
@@ -145,7 +145,7 @@ public final class AppRestore {
 
     /** Whether a restore has stopped the app between the two. */
     static boolean cameBetween(Versions earlier, Versions later) {
-        return (earlier.mayRun() && later.status() == Versions.Status.AWAITED)
+        return (earlier.mayRun() && later.isAwaited())
                 || later.log().stream()
                         .anyMatch(end -> end.request().startsWith(REQUEST)
                                 && !earlier.log().contains(end));
@@ -243,8 +243,10 @@ public final class AppRestore {
     }
 
     private static CompletableFuture<Void> stop(AppAtHand app) {
-        return app.amend((ref, now) ->
-                Optional.of(new DefinitionEdit.Replace(ref, now.versions().awaitingOperator())));
+        return app.amend((ref, now) -> Optional.of(new DefinitionEdit.Replace(
+                ref,
+                now.versions()
+                        .stoppedForRestore(app.session().rosters().roster().format()))));
     }
 
     /** The last run's commit may land after the adoption, so the definition is written only beside the very state that was given. */

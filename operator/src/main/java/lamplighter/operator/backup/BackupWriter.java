@@ -35,10 +35,8 @@ public final class BackupWriter {
     public void slot(int slot, Map<AppId, SavedState> states) {
         var saved = new TreeMap<>(states);
         saved.values().removeIf(SavedState::isNone);
-        // An app that has a definition, and still awaits an operator, is in the middle of a restore.
         saved.values().stream()
-                .filter(state -> state.hasLoss()
-                        || (state.awaitsOperator() && state.versions().current().version() > 0))
+                .filter(state -> state.hasLoss() || state.versions().isBeingRestored())
                 .forEach(state -> lostApps.add(state.app()));
         if (!saved.isEmpty()) {
             stateDigests.put(slot, write(Manifest.statesFile(slot), new Manifest.States(saved)));

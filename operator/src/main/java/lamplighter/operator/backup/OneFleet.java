@@ -18,11 +18,13 @@ import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
+import lamplighter.protocol.state.roster.Testimony;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restore from making a second fleet whose apps can act. A restore fences only the boxes of its own bucket. So in any other
  * bucket than the backup's, it proves that the backup's fleet has stopped, or has the operator's word for that, or makes a rehearsal.
+ * It needs that word at the backup's own address too, if nothing there shows the fleet, since that may have moved away.
  *
  * <p>A cluster is a rehearsal from its creation and for good. No mistyped address can turn a real fleet into one, or one into a real fleet.
  */
@@ -83,9 +85,38 @@ final class OneFleet {
                 .thenRun(() -> isSourceLost = rival == null);
     }
 
-    /** Comes after every other refusal, since it halts the backup's fleet. */
+    /** Comes after every other refusal, since it halts the backup's fleet. By then every box that reaches this bucket has shown itself. */
     CompletableFuture<Void> confirm(Context context) {
-        return stopRival(context, true);
+        return (isInPlace && purpose == Purpose.UNSTATED ? requireSignOfFleet(context) : Futures.done())
+                .thenCompose(_ -> stopRival(context, true));
+    }
+
+    /** A bucket that the fleet has left, and that was then emptied, looks like one whose disk was lost. An 'init' since changes nothing. */
+    private CompletableFuture<Void> requireSignOfFleet(Context here) {
+        return Stream.of(
+                        Futures.decoded(here, Cluster.KEY, Cluster.class)
+                                .thenApply(cluster -> cluster.filter(
+                                                found -> found.id().equals(backup.cluster()))
+                                        .isPresent()),
+                        Futures.decoded(here, RosterHead.KEY, RosterHead.class)
+                                .thenApply(roster -> roster.filter(head -> head.floor() > 0
+                                                || head.cluster().equals(backup.cluster()))
+                                        .isPresent()),
+                        hasAny(here, Beat.PREFIX),
+                        hasAny(here, Testimony.KEY))
+                .reduce(completedFuture(false), (one, other) -> one.thenCombine(other, Boolean::logicalOr))
+                .thenAccept(isShown -> {
+                    if (!isShown) {
+                        throw refusal(
+                                "nothing in this bucket shows that the backup's fleet is still here, so it may have moved."
+                                        + " Restore into its present bucket, or add --source-is-gone if it runs in no other");
+                    }
+                });
+    }
+
+    private static CompletableFuture<Boolean> hasAny(Context here, String prefix) {
+        return Futures.list(here, prefix)
+                .thenApply(listing -> !listing.entries().isEmpty());
     }
 
     private CompletableFuture<Void> findRival(Session session) {
@@ -123,8 +154,7 @@ final class OneFleet {
             return completedFuture(false);
         }
         return Stream.of(Cluster.KEY, RosterHead.KEY, Beat.PREFIX, CatalogHead.KEY, AppVolume.KEYS)
-                .map(prefix -> Futures.list(here, prefix)
-                        .thenApply(listing -> listing.entries().isEmpty()))
+                .map(prefix -> hasAny(here, prefix).thenApply(any -> !any))
                 .reduce(
                         CompletableFuture.completedFuture(true),
                         (one, other) -> one.thenCombine(other, Boolean::logicalAnd));

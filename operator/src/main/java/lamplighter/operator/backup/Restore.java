@@ -26,7 +26,6 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.KeyId;
-import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.move.BucketAddress;
@@ -192,7 +191,7 @@ public final class Restore implements Replacement {
         states.forEach((id, state) -> {
             AppRow app = rows.app(id);
             if (app != null) { // Otherwise it was deleted while the backup was made.
-                rows.place(app, slot, state.isDefined(), state.versions().status() == Versions.Status.AWAITED);
+                rows.place(app, slot, state.isDefined(), state.versions().isAwaited());
                 kept.put(
                         id,
                         state.isDefined()

@@ -17,7 +17,6 @@ import lamplighter.operator.Progress;
 import lamplighter.protocol.kernel.Conditions;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.RequestId;
-import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
@@ -31,8 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One command's dealings with the catalog over the app of one name. They share reads and commits with the process's other changes. */
 public final class AppRegistry {
-    /** @param catalog the version that was read */
-    public record Read(@Nullable AppRow app, long catalog, Roster roster) {}
+    /**
+     * @param catalog the version that was read
+     * @param recovered the version at which the catalog was last rebuilt, or 0
+     */
+    public record Read(@Nullable AppRow app, long catalog, long recovered, Roster roster) {}
 
     private final HostChanges changes;
     private final CatalogWriter writer;
@@ -41,6 +43,10 @@ public final class AppRegistry {
     private final String name;
     private @Nullable AppRow atFirst;
     private @Nullable AppId requested;
+
+    /** The request of {@link #readFor}, until the catalog says that it is used. */
+    private @Nullable CatalogConditions unused;
+
     private CatalogConditions creation = new CatalogConditions(Conditions.NONE);
 
     AppRegistry(HostChanges changes, CatalogWriter writer, FirstRead firstRead, BooleanSupplier awaited, String name) {
@@ -53,10 +59,14 @@ public final class AppRegistry {
 
     /** Why nothing else may be done with an app that {@link AppRow#isBeingCreated}. */
     public static String unfinished(AppRow app) {
-        return (app.isBeingRestored()
-                        ? "app %s is being restored; if that was interrupted, restore it again or delete it"
-                        : "app %s is still being created; if that was interrupted, create it again or delete it")
-                .formatted(app.name());
+        return app.isBeingRestored()
+                ? beingRestored(app.name())
+                : "app %s is still being created; if that was interrupted, create it again or delete it"
+                        .formatted(app.name());
+    }
+
+    public static String beingRestored(String app) {
+        return "app %s is being restored; if that was interrupted, restore it again or delete it".formatted(app);
     }
 
     /** Whether whoever gave the command still waits for its answer. */
@@ -73,8 +83,7 @@ public final class AppRegistry {
 
     /** The app, once any move or deletion of it that was under way is over. */
     public CompletableFuture<Read> read() {
-        return edit(draft ->
-                        new Read(draft.stored().app(name), draft.stored().head().version(), writer.roster()))
+        return edit(draft -> found(draft.stored().app(name), draft))
                 .thenCompose(read -> read.app() != null && read.app().isUnsettled()
                         ? changes.settle(List.of(read.app())).thenCompose(_ -> read())
                         : completedFuture(read));
@@ -91,8 +100,9 @@ public final class AppRegistry {
             return read();
         }
         return edit(checks.namesWith(Stream.of(name)), draft -> {
-                    Optional<AppId> meant =
-                            checks.earlierResult(draft).map(AppId::new).or(() -> checks.aimedAt(draft));
+                    Optional<String> used = checks.earlierResult(draft);
+                    unused = used.isEmpty() ? checks : null;
+                    Optional<AppId> meant = used.map(AppId::new).or(() -> checks.aimedAt(draft));
                     AppRow app = draft.app(name);
                     if (meant.isPresent()) {
                         return meant.get();
@@ -110,23 +120,29 @@ public final class AppRegistry {
                 }));
     }
 
+    /** Whether {@link #useRequestId} must come before the change. A release of format 4 would take its record for none, and aim a repeat afresh. */
+    public boolean hasUnusedRequestId() {
+        return unused != null && writer.roster().format() >= Format.V5;
+    }
+
     /**
-     * Ends what {@link #readFor} began. The app's binding knows the change's request id, but other commands look only in the catalog. A release
-     * of format 4 would take this record for none, and aim a repeat afresh.
+     * Comes once nothing refuses the change, and before its first write. From then on the id serves no other change, however this one ends. The
+     * app's binding will know the id too, but other commands look only in the catalog.
      */
-    public CompletableFuture<?> noteMade(AppId app, Object... command) {
-        var checks = new CatalogConditions(changes.conditions(), command);
-        if (checks.request() == null) {
-            return Futures.done();
-        }
-        return writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, draft -> {
-                    if (draft.roster().format() >= Format.V5
-                            && checks.earlierResult(draft).isEmpty()) {
+    public CompletableFuture<?> useRequestId(AppId app) {
+        CatalogConditions checks = requireNonNull(unused);
+        return edit(checks.namesWith(Stream.of(name)), draft -> {
+                    if (checks.earlierResult(draft).isEmpty()) {
                         checks.record(draft, app);
                     }
                     return true;
                 })
-                .exceptionally(_ -> false); // The change has been made, and its caller must hear so.
+                .thenRun(() -> unused = null);
+    }
+
+    private Read found(@Nullable AppRow app, CatalogDraft draft) {
+        return new Read(
+                app, draft.stored().head().version(), draft.stored().head().recovered(), writer.roster());
     }
 
     private OperatorException deletedSince() {
@@ -152,7 +168,7 @@ public final class AppRegistry {
                         if (made == null || made.isDeleting()) {
                             throw deletedSince();
                         }
-                        return new Read(made, draft.stored().head().version(), writer.roster());
+                        return found(made, draft);
                     }
                     creation.checkApp(draft, name);
                     refuseIfMadeAndDeleted(draft);
@@ -165,7 +181,7 @@ public final class AppRegistry {
                             creation.record(draft, id);
                         }
                     }
-                    return new Read(draft.app(name), draft.stored().head().version(), writer.roster());
+                    return found(draft.app(name), draft);
                 })
                 .thenCompose(read -> requireNonNull(read.app()).isDeleting()
                         ? changes.settle(List.of(read.app())).thenCompose(_ -> create(id, defined, constraint, keys))

@@ -31,6 +31,9 @@ final class CatalogConditions {
     /** Begins what is no result. The id of the app that the request is {@linkplain #aim aimed} at may follow. */
     private static final String UNDECIDED = "?";
 
+    /** In its place once the change may have been begun, so that its id serves no other. It needs format 5. */
+    private static final String BEGUN = UNDECIDED + "!";
+
     private final Conditions conditions;
     private final Optional<RequestId> request;
 
@@ -53,12 +56,12 @@ final class CatalogConditions {
         FormatCheck.require(draft.roster(), Format.V4, "a request id");
         for (Row row : draft.rows(RequestRow.nameOf(request.get()))) {
             if (row instanceof RequestRow made
-                    && !made.result().startsWith(UNDECIDED)
+                    && (!made.result().startsWith(UNDECIDED) || made.result().startsWith(BEGUN))
                     && ConditionCheck.isRepeat(request.get(), List.of(made.request()))) {
                 if (made.result().equals(NOTHING_THERE)) {
                     throw OperatorException.notFound("there was nothing to remove when this request was first made");
                 }
-                return Optional.of(made.result());
+                return Optional.of(made.result()).filter(result -> !result.startsWith(BEGUN));
             }
         }
         return Optional.empty();
@@ -73,6 +76,11 @@ final class CatalogConditions {
         record(draft, UNDECIDED + plan);
     }
 
+    /** As {@link #aim}, just before the change's first write. */
+    void begin(CatalogDraft draft, Object plan) {
+        record(draft, (draft.roster().format() >= Format.V5 ? BEGUN : UNDECIDED) + plan);
+    }
+
     Optional<AppId> aimedAt(CatalogDraft draft) {
         return plan(draft).map(AppId::new);
     }
@@ -85,7 +93,7 @@ final class CatalogConditions {
                         ? Stream.of(begun.result())
                         : Stream.empty())
                 .filter(result -> result.startsWith(UNDECIDED) && !result.equals(UNDECIDED))
-                .map(result -> result.substring(UNDECIDED.length()))
+                .map(result -> result.substring((result.startsWith(BEGUN) ? BEGUN : UNDECIDED).length()))
                 .findAny();
     }
 

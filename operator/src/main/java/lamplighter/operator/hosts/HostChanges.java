@@ -391,7 +391,7 @@ public final class HostChanges {
                 : writer.edit(checks.namesWith(Stream.empty()), Progress.NONE, draft -> {
                     if (checks.earlierResult(draft).isEmpty()
                             && checks.plan(draft).isEmpty()) {
-                        checks.aim(draft, plan);
+                        checks.begin(draft, plan);
                     }
                     return checks.plan(draft);
                 });

@@ -73,7 +73,7 @@ final class Salvage {
         static Definitions of(SavedState state) {
             return switch (state.versions().status()) {
                 case LOST -> LOST;
-                case AWAITED -> AWAITED;
+                case AWAITED, RESTORING -> AWAITED;
                 case UNTRIED, SERVED -> state.isDefined() ? KEPT : NONE;
             };
         }

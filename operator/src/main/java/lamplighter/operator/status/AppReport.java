@@ -157,7 +157,7 @@ public record AppReport(
         }
         return state.versions().mayRun()
                 ? Optional.empty()
-                : Optional.of(SlotStatus.undefined(app.name(), state.hasLoss()));
+                : Optional.of(SlotStatus.undefined(app.name(), state.versions()));
     }
 
     /** Adds the pages of the apps that these names' rows name. */

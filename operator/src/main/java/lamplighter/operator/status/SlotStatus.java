@@ -11,6 +11,7 @@ import lamplighter.operator.BoxIncarnation;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.Constraint;
+import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.binding.Binding;
@@ -178,9 +179,12 @@ public record SlotStatus(
                 null);
     }
 
-    static SlotStatus undefined(String app, boolean isLost) {
+    static SlotStatus undefined(String app, Versions versions) {
+        if (versions.isBeingRestored()) {
+            return dark("it is being restored; if that was interrupted, restore it again or delete it", null);
+        }
         return dark(
-                (isLost
+                (versions.status() == Versions.Status.LOST
                                 ? "the bucket has lost its definition; restore that, or run 'lamplighter apps confirm-lost %1$s' and then 'lamplighter apps set %1$s'"
                                 : "it waits for its whole definition; give that with 'lamplighter apps set %s'")
                         .formatted(app),

@@ -200,7 +200,9 @@ public record Status(
                     .forEach(app -> apps.put(app.name(), slots.get(app.slot())));
             lostApps.forEach((app, state) -> {
                 if (!state.hasLoss() && !state.versions().isSuspended()) {
-                    apps.put(app.name(), SlotStatus.undefined(app.name(), false).whyDark());
+                    apps.put(
+                            app.name(),
+                            SlotStatus.undefined(app.name(), state.versions()).whyDark());
                 }
             });
             return apps;

@@ -28,7 +28,6 @@ import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.protocol.state.move.MovingBucket;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The other buckets are prefixes of the first. */
 class WhatAMoveLeavesAloneTest {
@@ -121,7 +120,6 @@ class WhatAMoveLeavesAloneTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/X8-emptied-former-bucket.md", withExceptions = AssertionError.class)
     void aRestoreIntoTheEmptiedFormerBucketIsRefused() {
         var first = new BucketAddress(FIRST, null);
         var archive = new ArchiveInMemory(new TreeMap<>());
@@ -133,6 +131,7 @@ class WhatAMoveLeavesAloneTest {
                         .into(first, address -> open(address.bucket()), Purpose.UNSTATED)
                         .run(context, RiderPolicy.NONE_CUT_OFF, Progress.NONE)))
                 .hasMessageContaining("nothing was restored");
+        assertThat(world.keys("")).allMatch(key -> key.startsWith(SECOND));
     }
 
     private Sender stalled() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Format4;
 import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.Json;
@@ -74,7 +75,9 @@ public record Versions(
         /** The bucket has lost it. The app does not run, since the box's defaults would run other code, and in any pool. */
         LOST,
         /** The app does not run until an operator defines it: it is new, or its loss has been accepted. */
-        AWAITED
+        AWAITED,
+        /** A restore has stopped the app, and only a restore may let it run again (rule 31). It needs format 5. */
+        RESTORING
     }
 
     public enum Ending {
@@ -131,6 +134,16 @@ public record Versions(
 
     public boolean mayRun() {
         return status == Status.UNTRIED || status == Status.SERVED;
+    }
+
+    /** Whether it waits for an operator's definition, or for the end of a restore. */
+    public boolean isAwaited() {
+        return status == Status.AWAITED || status == Status.RESTORING;
+    }
+
+    /** Before format 5 that is known only of an app with a definition, since nothing but a restore makes such an app wait. */
+    public boolean isBeingRestored() {
+        return status == Status.RESTORING || (status == Status.AWAITED && current.version() > 0);
     }
 
     /** What the app's next run is of, unless that is a deploy's trial. */
@@ -396,11 +409,11 @@ public record Versions(
                 scheduledAt);
     }
 
-    /** The same, for an app that must not run until an operator has finished with it. */
-    public Versions awaitingOperator() {
+    /** The same, for an app that must not run until a restore has finished with it. */
+    public Versions stoppedForRestore(int format) {
         Versions ended = endDeploy(Ending.INTERRUPTED, "the app was restored");
         return new Versions(
-                Status.AWAITED,
+                format >= Format.V5 ? Status.RESTORING : Status.AWAITED,
                 current,
                 earlier,
                 null,

@@ -196,7 +196,7 @@ public final class Operator {
         if (!recovering) {
             recovering = true;
             fleet.observer().recovering(false);
-            recoverAgain(meddle);
+            recoverAgain(meddle, Purpose.UNSTATED);
         }
     }
 
@@ -293,7 +293,7 @@ public final class Operator {
         throw new IllegalStateException("an operator's command failed ten times on a bucket without faults");
     }
 
-    private void recoverAgain(Consumer<Command> meddle) {
+    private void recoverAgain(Consumer<Command> meddle, Purpose purpose) {
         int covered = recoveriesWanted;
         BackupFolder folder = beingRestored;
         Duration ride = fleet.spec().settings().ride(); // Nobody sets a longer one.
@@ -303,7 +303,7 @@ public final class Operator {
                 : new RiderPolicy(ride, patience);
         Command command = folder == null
                 ? run("recover", context -> Recovery.run(context, riders, Progress.NONE))
-                : restoreOnce(folder, riders);
+                : restoreOnce(folder, riders, purpose);
         meddle.accept(command);
         command.then(succeeded -> {
             if (succeeded && covered == recoveriesWanted) {
@@ -314,7 +314,11 @@ public final class Operator {
                 if (command.wasRefusedWith("run 'lamplighter restore DIR' again")) {
                     beingRestored = lastRestored;
                 }
-                fleet.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}));
+                // This operator restores only into the fleet's present bucket, and says so when it is asked.
+                Purpose next = command.wasRefusedWith("shows that the backup's fleet is still here")
+                        ? Purpose.SOURCE_IS_GONE
+                        : purpose;
+                fleet.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}, next));
             }
         });
     }

@@ -72,6 +72,28 @@ class RestoreBesideItsFleetTest extends Incident {
     }
 
     @Test
+    void aLostDiskNeedsNoWordWhileItsBoxesRun() {
+        backUpAFleet();
+        fleet.store().table().empty();
+
+        complete(fleet.operator().restoreOnce(backup, RiderPolicy.NONE_CUT_OFF));
+    }
+
+    @Test
+    void butDoesOnceTheyAreOff() {
+        backUpAFleet();
+        fleet.boxes().forEach(Machine::powerOff);
+        runFor(5);
+        fleet.store().table().empty();
+
+        Command refused = fleet.operator().restoreOnce(backup, RiderPolicy.NONE_CUT_OFF);
+        runUntil(refused::isOver);
+
+        assertThat(refused.wasRefusedWith("--source-is-gone")).isTrue();
+        complete(fleet.operator().restoreOnce(backup, RiderPolicy.NONE_CUT_OFF, Purpose.SOURCE_IS_GONE));
+    }
+
+    @Test
     void itIsAllowedOnceTheBoxesAreOff() {
         abandonAMove();
         fleet.boxes().forEach(Machine::powerOff);
