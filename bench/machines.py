@@ -357,6 +357,8 @@ def run_hub(args: argparse.Namespace, fleet: Fleet) -> None:
     def succeeds(*command: object, output: int | None = None) -> bool:
         return subprocess.run(list(map(str, command)), env=environment, stdout=output, check=False).returncode == 0
 
+    if args.store_data:
+        (out / "work/store").symlink_to(args.store_data.resolve())
     store = Node(
         fleet, "store", "store", ["--profile=reference", f"--max-rps={args.max_rps}", f"--audit-log={audit_log}"]
     )
@@ -453,6 +455,7 @@ def parse_arguments() -> argparse.Namespace:
     hub.add_argument("--zipf", type=float, default=1.1)
     hub.add_argument("--long-requests", type=int, default=0, help="open polls, streams and WebSockets, of each")
     hub.add_argument("--seed", type=int, default=1)
+    hub.add_argument("--store-data", type=Path, help="an empty folder for the store, such as one in memory")
     hub.add_argument("--max-rps", type=int, default=3000, help="the store's throttle")
     hub.add_argument(
         "--containers", action="store_true", help="runs the apps of the container fleet, and their registry"
