@@ -24,9 +24,6 @@ import lamplighter.volume.tree.RegularFile;
  * mapping's pages until the kernel has read them again, as it must for any later store.
  */
 final class Opens {
-    /** A trial: every file but SQLite's is cached, and output waits for an fsync of each that is open for writing. */
-    private static final boolean ALL_CACHED = Boolean.getBoolean("trial.cached") || Replies.WRITES_BACK;
-
     private static final int O_ACCMODE = 3;
     private static final int O_RDONLY = 0;
     private static final int O_RDWR = 2;
@@ -87,10 +84,7 @@ final class Opens {
         if (handle != DIRECT_IO) {
             cachedOpens.computeIfAbsent(file, _ -> new Cached()).opens[handle]++;
         }
-        if (ALL_CACHED && handle == CACHED_WRITER && !file.isOfSqlite()) {
-            mappings.add(file);
-        }
-        if (isMappable(flags)) {
+        if ((flags & O_ACCMODE) == O_RDWR) {
             Mappable its = mappable.computeIfAbsent(file, _ -> new Mappable());
             its.opens++;
             its.hasOtherOpens |= (flags & SystemCall.O_NOFOLLOW) == 0;
@@ -105,14 +99,7 @@ final class Opens {
         return count;
     }
 
-    private static boolean isMappable(int flags) {
-        return Replies.WRITES_BACK ? (flags & O_ACCMODE) != O_RDONLY : (flags & O_ACCMODE) == O_RDWR;
-    }
-
     private int handleFor(RegularFile file, int flags) {
-        if (ALL_CACHED && !file.isOfSqlite()) {
-            return isMappable(flags) ? CACHED_WRITER : (flags & O_ACCMODE) == O_RDONLY ? CACHED_READER : DIRECT_IO;
-        }
         Cached others = cachedOpens.getOrDefault(file, NO_OPENS);
         boolean isOfSqlite = file.isOfSqlite();
         // SQLite has given this flag at every open since 3.31.
@@ -138,7 +125,7 @@ final class Opens {
             }
         }
         Mappable its = mappable.get(file);
-        if (isMappable(flags) && its != null && --its.opens == 0) {
+        if ((flags & O_ACCMODE) == O_RDWR && its != null && --its.opens == 0) {
             clear(its);
             mappable.remove(file);
             mappings.remove(file);

@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Replies {
     static final long NANOS = 1_000_000_000;
 
-    /** A trial: the kernel keeps written pages, and the gates fetch them as they do a mapping's. */
-    static final boolean WRITES_BACK = Boolean.getBoolean("trial.writeback");
-
-    private static final int WRITEBACK_CACHE = 1 << 16;
-    private static final int IO_BLOCK = Integer.getInteger("trial.block", 4096);
     private static final int MAJOR = 7;
     private static final int MINOR = 31;
     private static final int ASYNC_READ = 1;
@@ -57,7 +52,6 @@ final class Replies {
             throw new UnsupportedOperationException("volumes need Linux 6.6 or later");
         }
         int wanted = ASYNC_READ | BIG_WRITES | DO_READDIRPLUS | READDIRPLUS_AUTO | PARALLEL_DIROPS | CACHE_SYMLINKS;
-        wanted |= WRITES_BACK ? WRITEBACK_CACHE : 0;
         out.putInt(MAJOR).putInt(MINOR).putInt(Buffer.MOST_DATA).putInt((wanted & offeredFlags) | INIT_EXT);
         out.putShort(MOST_IN_BACKGROUND).putShort(MOST_IN_BACKGROUND);
         out.putInt(Buffer.MOST_DATA)
@@ -95,13 +89,13 @@ final class Replies {
         }
         out.putInt(inode.mode()).putInt(inode.links());
         out.putInt(ids.outside(inode.uid())).putInt(ids.outside(inode.gid()));
-        out.putInt(0).putInt(IO_BLOCK).putInt(0);
+        out.putInt(0).putInt(BLOCK).putInt(0);
     }
 
     /** {@code fuse_statx_out}, which alone has the time of birth. */
     void statx(ByteBuffer out, Inode inode) {
         out.putLong(FOR_EVER_SECONDS).put(ZEROS, 0, 24);
-        out.putInt(STATX_BASIC_AND_BIRTH).putInt(IO_BLOCK).putLong(0);
+        out.putInt(STATX_BASIC_AND_BIRTH).putInt(BLOCK).putLong(0);
         out.putInt(inode.links()).putInt(ids.outside(inode.uid())).putInt(ids.outside(inode.gid()));
         out.putShort((short) inode.mode()).putShort((short) 0);
         out.putLong(inode.number()).putLong(inode.size()).putLong(blocks(inode)).putLong(0);

@@ -32,7 +32,6 @@ public final class Loop implements Scheduler {
     private static final int EFD_NONBLOCK = 04000;
     private static final short POLLIN = 1;
     private static final long BELL = 16;
-    private static final long SPIN_NANOS = 1000L * Integer.getInteger("trial.spin", 0);
 
     /** A mount, and the packets of its run. */
     private static final int MOST_SOURCES = 2;
@@ -210,16 +209,7 @@ public final class Loop implements Scheduler {
             memory.set(JAVA_INT, pollEntry(i), watched[i].descriptor());
         }
         looks.set(-1);
-        int ready = 0;
-        if (SPIN_NANOS > 0 && millis != 0 && tasks.isEmpty()) {
-            long until = System.nanoTime() + SPIN_NANOS;
-            do {
-                ready = calls.poll(memory.address() + BELL, 1 + watched.length, 0);
-            } while (ready == 0 && System.nanoTime() < until);
-        }
-        if (ready == 0) {
-            ready = calls.poll(memory.address() + BELL, 1 + watched.length, tasks.isEmpty() ? millis : 0);
-        }
+        int ready = calls.poll(memory.address() + BELL, 1 + watched.length, tasks.isEmpty() ? millis : 0);
         looks.set(0);
         if (ready < 0 && ready != -Syscalls.EINTR) {
             throw new IllegalStateException("poll failed with error " + -ready);
