@@ -31,6 +31,7 @@ final class Uploads {
     private final Set<ObjectId> toDelete = new HashSet<>();
     private final Turns puts = new Turns(AT_ONCE);
     private final Turns deletes = new Turns(Collector.DELETES_AT_ONCE);
+    private final UploadRate rate = new UploadRate();
     private long unsentBytes;
 
     /** @param progress told whenever an object has landed */
@@ -43,6 +44,9 @@ final class Uploads {
 
     void put(StoredObject object) {
         ObjectId id = object.id();
+        if (unsent.isEmpty()) {
+            rate.began(context.now());
+        }
         unsent.put(id, object);
         unsentBytes += object.bytes().length;
         puts.take(done -> send(id, done));
@@ -84,6 +88,10 @@ final class Uploads {
         return unsentBytes;
     }
 
+    long bytesPerSecond() {
+        return rate.bytesPerSecond();
+    }
+
     boolean hasRoom() {
         return unsent.size() < MOST_UNSENT && unsentBytes < MOST_UNSENT_BYTES;
     }
@@ -101,6 +109,9 @@ final class Uploads {
                 return;
             }
             sending.remove(id);
+            if (unsent.containsKey(id)) {
+                rate.landed(id.length(), unsent.size() > AT_ONCE, context.now());
+            }
             Runnable landed = background.get(id);
             if (!forget(id)) {
                 delete(id);
