@@ -121,6 +121,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Deleting a volume that may be wanted again](deleting-volumes.md)
 - [Telling heirs how far a volume had come](forgotten-saves.md)
 - [The speed of volumes: filling, uploads in the budget, cold wakes and memory](volume-speeds.md)
+- [The path of writes, for real databases: overwrites, caching and write-back](volume-writes.md)
 - [An outside record of volumes](outside-record-of-volumes.md)
 
 ## The edge and HTTP
