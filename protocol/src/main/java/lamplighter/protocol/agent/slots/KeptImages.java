@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This box as one of other boxes' {@link StandingHeirs}: it keeps the images that they ask for, the busiest apps' first, and tells each
- * owner which it has. It refuses a slot whose apps it would have no room for, since placement would then pass it over.
+ * owner which it has, and how busy it is. It refuses a slot whose apps it would have no room for, since placement would then pass it over.
  */
 final class KeptImages {
     /** It outlasts the owner, since this box may be about to inherit. */
@@ -25,6 +25,9 @@ final class KeptImages {
 
     /** Less busy apps' images are not kept. */
     private static final int MOST_IMAGES = 4096;
+
+    /** Of its cores. A smaller change of load waits until an owner renews its note. */
+    private static final double WORTH_TELLING = 0.1;
 
     private static final class Request {
         final List<HeirNote.Slot> slots;
@@ -52,8 +55,13 @@ final class KeptImages {
     }
 
     void heard(int owner, HeirNote.Keep note) {
-        byOwner.compute(owner, (_, _) -> note.slots().isEmpty() ? null : new Request(note.slots(), context.now()));
-        changed = true;
+        if (note.slots().isEmpty()) {
+            changed |= byOwner.remove(owner) != null;
+            send.accept(owner, answerTo(List.of(), null));
+        } else {
+            byOwner.put(owner, new Request(note.slots(), context.now()));
+            changed = true;
+        }
     }
 
     /** After each beat. */
@@ -75,7 +83,7 @@ final class KeptImages {
                     .toList());
         }
         byOwner.forEach((owner, request) -> {
-            HeirNote.Keeping answer = answerTo(request.slots);
+            HeirNote.Keeping answer = answerTo(request.slots, request.answered);
             if (!answer.equals(request.answered)) {
                 request.answered = answer;
                 send.accept(owner, answer);
@@ -83,10 +91,15 @@ final class KeptImages {
         });
     }
 
-    private HeirNote.Keeping answerTo(List<HeirNote.Slot> slots) {
+    private HeirNote.Keeping answerTo(List<HeirNote.Slot> slots, HeirNote.@Nullable Keeping last) {
         Map<String, Boolean> fetched = apps.keptImages();
         Usage usage = apps.usage();
-        var answer = new HeirNote.Keeping(new TreeSet<>(), new TreeSet<>());
+        var cpu = new HeirNote.Cpu(usage.limits().milliCores(), usage.total().milliCores());
+        HeirNote.Cpu told = last == null ? null : last.cpu();
+        boolean isNews = told == null
+                || told.milliCores() != cpu.milliCores()
+                || (cpu.milliCores() > 0 && Math.abs(cpu.used() - told.used()) > WORTH_TELLING * cpu.milliCores());
+        var answer = new HeirNote.Keeping(new TreeSet<>(), new TreeSet<>(), isNews ? cpu : told);
         Cost coming = Cost.NONE;
         for (HeirNote.Slot slot : slots) {
             slot.images().forEach(image -> answer.digests().add(image.digest()));

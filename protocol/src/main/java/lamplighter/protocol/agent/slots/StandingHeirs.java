@@ -77,6 +77,11 @@ final class StandingHeirs {
     private final Map<Integer, Map<Integer, LocalTick>> refusedAt = new HashMap<>();
 
     private final Map<Integer, Told> toldByHeir = new TreeMap<>();
+
+    /** As each box last said. */
+    private final Map<Integer, HeirNote.Cpu> cpus = new TreeMap<>();
+
+    private LocalTick askedAroundAt = LocalTick.LONG_AGO;
     private @Nullable Dealing dealing;
 
     StandingHeirs(OwnershipContext ownership, Map<Integer, Holding> held, BiConsumer<Integer, HeirNote> send) {
@@ -139,13 +144,27 @@ final class StandingHeirs {
         // A copy of a binding is cheap to make again, so a slot is dealt afresh when it first has images.
         SortedMap<Integer, Integer> earlier = dealt(false);
         earlier.putAll(everDealt);
+        cpus.keySet().removeIf(heir -> roster.member(heir) == null);
         dealt = dealing.deal(
                 costs,
                 earlier,
+                cpus,
                 (slot, heir) -> refusedAt.getOrDefault(slot, Map.of()).containsKey(heir.number()),
                 awaitedFetches() < MOST_AWAITED);
         everDealt.putAll(dealt(true));
         tellHeirs(roster);
+        askAround(dealing.worthAsking(costs));
+    }
+
+    /** Heirs say how busy they are. An owner with few slots has few heirs, and must ask others to find room for a busy one. */
+    private void askAround(List<Integer> boxes) {
+        if (context.elapsed(askedAroundAt, RENEW_EVERY)) {
+            cpus.keySet().removeIf(box -> !toldByHeir.containsKey(box) && !boxes.contains(box));
+            boxes.stream()
+                    .filter(box -> !toldByHeir.containsKey(box))
+                    .forEach(box -> send.accept(box, new HeirNote.Keep(List.of())));
+            askedAroundAt = boxes.isEmpty() ? askedAroundAt : context.now();
+        }
     }
 
     /** A slot that its heir has refused awaits nothing. One that is too large for all is refused for ever. */
@@ -158,6 +177,7 @@ final class StandingHeirs {
 
     void heard(int heir, HeirNote.Keeping answer) {
         toldByHeir.computeIfPresent(heir, (_, told) -> new Told(told.contents(), told.at(), true));
+        cpus.compute(heir, (_, _) -> answer.cpu());
         toKeep.forEach((slot, wanted) -> {
             if (answer.refused().contains(slot)) {
                 refusedAt.computeIfAbsent(slot, _ -> new HashMap<>()).putIfAbsent(heir, context.now());

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.Cost;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an edge carries between an owner and one of its standing heirs. Each note replaces the last, and is only a hint (rule 13):
@@ -20,7 +21,7 @@ import lamplighter.protocol.state.beat.Cost;
     @JsonSubTypes.Type(HeirNote.Saved.class)
 })
 public sealed interface HeirNote {
-    /** From an owner: all that this heir is to keep for it. */
+    /** From an owner: all that this heir is to keep for it. An empty one is answered too, so it also asks how busy a box is. */
     record Keep(List<Slot> slots) implements HeirNote {}
 
     /**
@@ -42,6 +43,13 @@ public sealed interface HeirNote {
      *
      * @param digests those of the owner's images that it has
      * @param refused the slots for which it has no room, or could not fetch an image
+     * @param cpu null from an older release
      */
-    record Keeping(NavigableSet<String> digests, NavigableSet<Integer> refused) implements HeirNote {}
+    record Keeping(
+            NavigableSet<String> digests,
+            NavigableSet<Integer> refused,
+            @Nullable Cpu cpu) implements HeirNote {}
+
+    /** The millicores that a box has, or 0 if that is not known, and those that its apps use. */
+    record Cpu(long milliCores, long used) {}
 }

@@ -1,5 +1,6 @@
 package lamplighter.protocol.warden.placement;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.beat.Cost;
+import lamplighter.protocol.state.link.HeirNote;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -21,7 +23,7 @@ import lamplighter.protocol.state.roster.Roster;
  * Deals one owner's awake slots to standing heirs, which keep their images. {@link Placement} sends an orphan to its standing heir,
  * unless that box has no room or is in doubt.
  *
- * <p>An heir starts one app for each of its cores at a time, so each slot goes to the box that has been dealt the least work, and among
+ * <p>Each slot goes to a box whose cores can bear its traffic, then to the one that would soonest have started it, by its {@link CpuPlan}, and among
  * equals to the one that it ranks highest. Heirs are in other pools, where the class and the fleet allow. A change of heir costs a
  * fetch, so a slot stays with an heir that is still fit.
  */
@@ -34,6 +36,23 @@ public final class Dealing {
 
     /** Of its share of the slots, under which a box is being filled. */
     private static final double FILLED = 2 / 3.0;
+
+    /** A slot that serves with so many is dealt before any that is only slow to start. */
+    private static final long BUSY_MILLICORES = 100;
+
+    /** The share by which an heir's times change as its load wanders. That must not send images to and fro. */
+    private static final double WANDERS_BY = 0.15;
+
+    private static final int MOST_TRIES = 8;
+    private static final int MOST_ASKED = 24;
+
+    private static final Comparator<Cost> HARDEST_FIRST = Comparator.comparingLong(
+                    (Cost cost) -> Math.max(BUSY_MILLICORES, cost.milliCores()))
+            .thenComparingLong(Seat::startMillis)
+            .reversed();
+
+    private static final Comparator<Prospect> BEST_FIRST =
+            Comparator.comparingInt(Prospect::overload).thenComparingLong(Prospect::endMillis);
 
     private final Roster roster;
     private final Set<Integer> filling;
@@ -79,28 +98,47 @@ public final class Dealing {
      * For each slot the number of its heir, if it can have one.
      *
      * @param earlier the same, as last dealt. A slot that is left out of it is dealt afresh.
+     * @param cpus by member, for those that have said
      * @param refused whether a member has lately refused a slot
      * @param evenOut whether one slot may leave an heir that has too much, as after a join
      */
     public SortedMap<Integer, Integer> deal(
             SortedMap<Integer, Cost> awake,
             Map<Integer, Integer> earlier,
+            Map<Integer, HeirNote.Cpu> cpus,
             BiPredicate<Integer, Member> refused,
             boolean evenOut) {
-        var deal = new Deal(awake, refused);
+        var deal = new Deal(awake, cpus, refused);
         earlier.forEach((slot, heir) -> {
             if (awake.containsKey(slot) && allows(slot, heir)) {
-                deal.give(slot, heir);
+                deal.give(slot, requireNonNull(roster.member(heir)));
             }
         });
         awake.keySet().stream()
                 .filter(slot -> !deal.heirs.containsKey(slot))
-                .sorted(Comparator.comparingLong(deal::millisOf).reversed())
-                .forEach(slot -> deal.best(slot).ifPresent(heir -> deal.give(slot, heir.number())));
+                .sorted(Comparator.comparing(deal::costOf, HARDEST_FIRST))
+                .forEach(slot -> deal.best(slot).ifPresent(at -> deal.give(slot, at.heir)));
         if (evenOut) {
             deal.evenOut();
         }
         return deal.heirs;
+    }
+
+    /** The numbers of the boxes whose loads are worth knowing. There are none unless a slot is busy. */
+    public List<Integer> worthAsking(SortedMap<Integer, Cost> awake) {
+        return awake.entrySet().stream()
+                .filter(slot -> slot.getValue().milliCores() >= BUSY_MILLICORES)
+                .min(Map.Entry.comparingByValue(HARDEST_FIRST))
+                .map(Map.Entry::getKey)
+                .stream()
+                .flatMap(slot -> {
+                    Constraint constraint = roster.classOf(slot).constraint();
+                    return takersOf(constraint).of(constraint).stream()
+                            .sorted(Comparator.comparingLong(heir -> ~Rendezvous.score(slot, Rendezvous.seed(heir))));
+                })
+                .limit(MOST_ASKED)
+                .map(Member::number)
+                .toList();
     }
 
     private Takers takersOf(Constraint constraint) {
@@ -110,45 +148,59 @@ public final class Dealing {
     private final class Deal {
         final SortedMap<Integer, Integer> heirs = new TreeMap<>();
         private final SortedMap<Integer, Cost> awake;
+        private final Map<Integer, HeirNote.Cpu> cpus;
         private final BiPredicate<Integer, Member> refused;
-        private final Map<Integer, Long> millisByHeir = new HashMap<>();
+        private final Map<Integer, CpuPlan> plans = new HashMap<>();
 
-        Deal(SortedMap<Integer, Cost> awake, BiPredicate<Integer, Member> refused) {
+        /** The share of their cores that the boxes which have said use. The others are taken to be like them. */
+        private final double usual;
+
+        Deal(SortedMap<Integer, Cost> awake, Map<Integer, HeirNote.Cpu> cpus, BiPredicate<Integer, Member> refused) {
             this.awake = awake;
+            this.cpus = cpus;
             this.refused = refused;
+            usual = cpus.values().stream()
+                    .filter(cpu -> cpu.milliCores() > 0)
+                    .mapToDouble(cpu -> (double) cpu.used() / cpu.milliCores())
+                    .average()
+                    .orElse(0);
         }
 
-        long millisOf(int slot) {
-            return Seat.startMillis(awake.getOrDefault(slot, Cost.NONE));
+        Cost costOf(int slot) {
+            return awake.getOrDefault(slot, Cost.NONE);
         }
 
-        void give(int slot, int heir) {
-            heirs.put(slot, heir);
-            millisByHeir.merge(heir, millisOf(slot), Long::sum);
+        void give(int slot, Member heir) {
+            heirs.put(slot, heir.number());
+            plans.put(heir.number(), planOf(heir).plus(costOf(slot)));
         }
 
-        Optional<Member> best(int slot) {
+        Optional<Prospect> best(int slot) {
             Constraint constraint = roster.classOf(slot).constraint();
             Takers takers = takersOf(constraint);
             return !takers.areEligible(constraint)
                     ? Optional.empty()
                     : takers.of(constraint).stream()
-                            .min(Comparator.comparing((Member heir) -> refused.test(slot, heir))
-                                    .thenComparing(heir -> !isPreferred(slot, heir))
-                                    .thenComparingLong(heir -> waitAt(heir, 0))
-                                    .thenComparingLong(heir -> ~Rendezvous.score(slot, Rendezvous.seed(heir))));
+                            .map(heir -> prospect(slot, heir))
+                            .min(Comparator.comparing((Prospect at) -> refused.test(slot, at.heir))
+                                    .thenComparing(at -> !isPreferred(slot, at.heir))
+                                    .thenComparing(BEST_FIRST)
+                                    .thenComparingLong(at -> ~Rendezvous.score(slot, Rendezvous.seed(at.heir))));
         }
 
-        /** Moves the slot that would wait longest for others of this owner, if another heir is much better for it. */
+        /** Moves one of the slots that would fare worst, if another heir is much better for it. Of one heir's, the cheapest is tried first. */
         void evenOut() {
-            heirs.keySet().stream()
-                    .filter(slot -> waitOf(slot) > 0)
-                    .max(Comparator.comparingLong(this::waitOf))
-                    .ifPresent(slot -> best(slot)
-                            .filter(heir -> !refused.test(slot, heir))
-                            .filter(heir ->
-                                    waitAt(heir, 0) == 0 || waitAt(heir, 0) + WORTH_A_FETCH_MILLIS < waitOf(slot))
-                            .ifPresent(heir -> heirs.put(slot, heir.number())));
+            heirs.entrySet().stream()
+                    .map(dealt -> prospect(dealt.getKey(), requireNonNull(roster.member(dealt.getValue()))))
+                    .filter(now -> now.endMillis > 0)
+                    .sorted(BEST_FIRST.reversed().thenComparingLong(now -> Seat.startMillis(costOf(now.slot))))
+                    .limit(MOST_TRIES)
+                    .flatMap(
+                            now -> best(now.slot)
+                                    .filter(other -> !refused.test(now.slot, other.heir) && other.isWorthAFetch(now))
+                                    .stream())
+                    .findFirst()
+                    .ifPresent(better -> heirs.put(better.slot, better.heir.number()));
         }
 
         private boolean isPreferred(int slot, Member heir) {
@@ -157,16 +209,34 @@ public final class Dealing {
                     .equals(roster.classOf(slot).constraint().prefer());
         }
 
-        private long waitOf(int slot) {
-            Member heir = roster.member(heirs.getOrDefault(slot, 0));
-            return heir == null ? 0 : waitAt(heir, millisOf(slot));
+        private Prospect prospect(int slot, Member heir) {
+            Cost cost = costOf(slot);
+            CpuPlan others =
+                    heirs.getOrDefault(slot, 0) == heir.number() ? planOf(heir).minus(cost) : planOf(heir);
+            return new Prospect(
+                    slot, heir, others.overloadBy(cost), others.startsEndWith(cost), others.startMillis() == 0);
         }
 
-        /** For how long the starts dealt to the heir would keep its cores busy, but for that much of them. */
-        private long waitAt(Member heir, long butMillis) {
-            long cores = Math.max(1, heir.profile().capacity().milliCores() / 1000);
-            return (millisByHeir.getOrDefault(heir.number(), 0L) - butMillis) / cores
-                    + (filling.contains(heir.number()) ? FILLING_MILLIS : 0);
+        private CpuPlan planOf(Member heir) {
+            return plans.computeIfAbsent(heir.number(), number -> {
+                long size = heir.profile().capacity().milliCores();
+                HeirNote.Cpu cpu = cpus.getOrDefault(number, new HeirNote.Cpu(size, Math.round(usual * size)));
+                return new CpuPlan(
+                        cpu.milliCores(),
+                        cpu.used(),
+                        filling.contains(number) ? FILLING_MILLIS * Math.max(1, cpu.milliCores() / 1000) : 0);
+            });
+        }
+    }
+
+    /** How a slot would fare on that heir, beside the others that this owner has dealt it. */
+    private record Prospect(int slot, Member heir, int overload, long endMillis, boolean isAlone) {
+        boolean isWorthAFetch(Prospect now) {
+            if (overload != now.overload) {
+                return overload < now.overload;
+            }
+            double gain = (1 - WANDERS_BY) * now.endMillis - endMillis;
+            return gain > (isAlone && !now.isAlone ? 0 : WORTH_A_FETCH_MILLIS);
         }
     }
 }

@@ -95,7 +95,7 @@ final class Excesses {
                 excess.lasting = true;
             }
             // A box that is running out does not wait.
-            excess.lasting |= seat.isShortOf(measure) || (outlastsBursts && isPartOfAShift(excess, now));
+            excess.lasting |= seat.isShortOf(measure, Seat.LIMIT) || (outlastsBursts && isPartOfAShift(excess, now));
             lastedAt = excess.lasting ? now : lastedAt;
             excesses.put(seat.member.number(), excess);
         }

@@ -166,10 +166,11 @@ public final class Placement {
                         .distinct()
                         .toList()),
                 coming);
-        fairMillis = Math.round(
-                (needs.stream().mapToLong(need -> Seat.startMillis(need.cost())).sum()
-                                + usual.stream().mapToLong(Seat::arrivingMillis).sum())
-                        / usual.stream().mapToDouble(Seat::freeCores).sum());
+        fairMillis = Math.round((needs.stream()
+                                .mapToLong(need -> Seat.startMillis(need.cost()))
+                                .sum()
+                        + usual.stream().mapToLong(Seat::arrivingMillis).sum())
+                / usual.stream().mapToDouble(seat -> seat.cpu().freeCores()).sum());
 
         var shares = new HashMap<Constraint, Shares>();
         IntStream.of(slots)
@@ -245,8 +246,8 @@ public final class Placement {
                 byLoad(need, true, among, open.and(box -> !among.seats.get(box).isBare()));
         return other >= 0
                         && graveConcerns(need, among, other) <= graveConcerns(need, among, best)
-                        && among.seats.get(other).startsEndWith(need.cost())
-                                <= among.seats.get(best).startsEndWith(need.cost()) + A_FETCH_MILLIS
+                        && among.seats.get(other).cpu().startsEndWith(need.cost())
+                                <= among.seats.get(best).cpu().startsEndWith(need.cost()) + A_FETCH_MILLIS
                 ? other
                 : best;
     }
@@ -266,8 +267,8 @@ public final class Placement {
      * when a site is lost, is no reason to count on the registry.
      */
     private boolean isTooBusyFor(Need need, Seat standing, Seat other) {
-        long late = standing.startsEndWith(need.cost()) - A_FETCH_MILLIS;
-        return late > other.startsEndWith(need.cost()) && (standing.isBusy() || late > fairMillis);
+        long late = standing.cpu().startsEndWith(need.cost()) - A_FETCH_MILLIS;
+        return late > other.cpu().startsEndWith(need.cost()) && (standing.isBusy() || late > fairMillis);
     }
 
     private int byLoad(Need need, boolean dark, Shares among, IntPredicate open) {
@@ -322,13 +323,16 @@ public final class Placement {
 
     private long graveConcerns(Need need, Shares among, int box) {
         Seat seat = among.seats.get(box);
-        return flags(
-                need.avoids().contains(seat.member.box()),
-                seat.doubted,
-                !seat.hasRoom(need.cost(), ROOM),
-                need.failing() && !seat.proven,
-                !among.isPreferred(box),
-                need.failing() && isInPoolOf(seat.member, need.slot())); // Another pool is the likeliest to differ.
+        long mayNotRun = flags(need.avoids().contains(seat.member.box()), seat.doubted);
+        // Quiet apps can give way in memory, but a core that is overloaded fails the visitors of all its apps.
+        return mayNotRun << 8
+                | (long) seat.cpu().overloadBy(need.cost()) << 4
+                | flags(
+                        !seat.hasRoom(need.cost(), ROOM),
+                        need.failing() && !seat.proven,
+                        !among.isPreferred(box),
+                        need.failing()
+                                && isInPoolOf(seat.member, need.slot())); // Another pool is the likeliest to differ.
     }
 
     private static long flags(boolean... concerns) {

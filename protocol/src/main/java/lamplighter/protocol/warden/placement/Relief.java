@@ -1,9 +1,10 @@
 package lamplighter.protocol.warden.placement;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toCollection;
 
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,17 +50,21 @@ final class Relief {
                     .toList();
             for (Seat giver : givers) {
                 int before = step.made();
+                boolean hasPlanned = false;
                 while (giver.excess(measure, Seat.TARGET) > 0
                         && !step.isOver()
                         && balancer.mayRestart()
                         && step.mayGive(giver.member)
                         && !balancer.isPassedOver(giver.member)) {
                     List<Need> offers = offers(step, balancer, giver, measure);
-                    if (offers.isEmpty()) {
+                    if (offers.isEmpty() && hasPlanned) {
+                        break; // Those moves may await a read of its beat, which would be stale again after a pause.
+                    } else if (offers.isEmpty()) {
                         watched.forget(giver);
                         balancer.passOver(giver.member);
                     } else if (shed(step, giver, measure, offers)) {
                         balancer.relieved(giver.member);
+                        hasPlanned = true;
                     } else {
                         break;
                     }
@@ -103,13 +108,23 @@ final class Relief {
         Placement placement = step.placement;
 
         List<AppLoad> apps = placement.loads.of(giver.member).apps();
-        boolean oneAppIsTheCause =
-                apps.stream().anyMatch(app -> giver.excess(measure, measure.of(app.cost()), Seat.TARGET) > 0);
-        if (oneAppIsTheCause && !giver.isShortOf(measure)) {
+        Optional<AppLoad> cause = apps.stream()
+                .max(Comparator.comparingLong(app -> measure.of(app.cost())))
+                .filter(app -> giver.excess(measure, measure.of(app.cost()), Seat.TARGET) > 0);
+        if (cause.isPresent() && !giver.isShortOf(measure, Seat.TARGET)) {
             return List.of();
         }
         double size = measure.of(giver.limits);
-        Set<Integer> loose = step.looseSlotsOf(giver.member).collect(toSet());
+        Set<Integer> loose = step.looseSlotsOf(giver.member).collect(toCollection(HashSet::new));
+        // An app that nearly fills a core takes many times its start to catch up with the visitors who waited for it.
+        if (measure == Measure.CPU
+                && cause.isPresent()
+                && placement.costOf(cause.get().slot()).milliCores()
+                                - cause.get().uses().milliCores()
+                        < HOT * size
+                && othersWouldDo(placement, giver, loose, cause.get().slot())) {
+            loose.remove(cause.get().slot());
+        }
         Stream<Need> hot = apps.stream()
                 .filter(app -> loose.contains(app.slot())
                         && placement.costOf(app.slot()).apps() > 1
@@ -141,6 +156,24 @@ final class Relief {
                 .toList();
     }
 
+    /**
+     * Whether the box would no longer be short of CPU if all the loose slots but that one left. A slot that is too much for it alone would
+     * be so for any box that is no larger.
+     */
+    private static boolean othersWouldDo(Placement placement, Seat giver, Set<Integer> loose, int staying) {
+        long size = giver.limits.milliCores();
+        long own = placement.costOf(staying).milliCores();
+        long stuck = giver.cpu().serving()
+                - own
+                - loose.stream()
+                        .filter(slot -> slot != staying)
+                        .mapToLong(slot -> placement.costOf(slot).milliCores())
+                        .sum();
+        boolean mayGrow = placement.fitness.fit().stream()
+                .anyMatch(box -> placement.seatOf(box).limits.milliCores() > size);
+        return stuck + (mayGrow ? own : Math.min(own, Seat.TARGET.ofCpu() * size)) <= Seat.LIMIT.ofCpu() * size;
+    }
+
     /** The share of its size by which the best taker would be over its own target. */
     private static double passedOn(Step step, Seat giver, Measure measure, Need need) {
         List<Seat> seats = step.shares(step.placement.constraintOf(need.slot())).seats;
@@ -156,7 +189,8 @@ final class Relief {
         Shares among = step.shares(constraint);
         double allowed = Math.max(0, giver.excess(measure, Seat.TARGET) - LEAST_GAIN);
         // A preferred pool fills before it spills.
-        boolean maySpill = !giver.member.profile().pool().equals(constraint.prefer()) || giver.isShortOf(measure);
+        boolean maySpill =
+                !giver.member.profile().pool().equals(constraint.prefer()) || giver.isShortOf(measure, Seat.LIMIT);
         return box -> {
             Seat seat = among.seats.get(box);
             return seat != giver

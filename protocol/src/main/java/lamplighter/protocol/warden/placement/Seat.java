@@ -119,22 +119,16 @@ final class Seat {
     long lateWith(Cost cost, long fairMillis) {
         return limits.milliCores() == 0 || (arriving < cores() && !isBusy())
                 ? 0
-                : Math.max(0, startsEndWith(cost) - fairMillis);
+                : Math.max(0, cpu().startsEndWith(cost) - fairMillis);
     }
 
-    /** In how many milliseconds the last of its starts would have had its CPU, with these too. */
-    long startsEndWith(Cost cost) {
-        return Math.round((arrivingMillis + startMillis(cost)) / freeCores());
+    CpuPlan cpu() {
+        return new CpuPlan(limits.milliCores(), use.milliCores(), arrivingMillis);
     }
 
     /** Whether its apps leave so little that even a lone start would take twice its time. */
     boolean isBusy() {
-        return freeCores() < 0.5;
-    }
-
-    /** What its apps leave for starts, which get a share even of a core that is busy. */
-    double freeCores() {
-        return Math.max(cores() / 5.0, cores() - use.milliCores() / 1000.0);
+        return cores() - use.milliCores() / 1000.0 < 0.5;
     }
 
     int cores() {
@@ -188,8 +182,8 @@ final class Seat {
     }
 
     /** Whether it is running out of that, however the others fare. */
-    boolean isShortOf(Measure measure) {
-        return measure.of(use) - measure.of(idle) > LIMIT.most(measure) * measure.of(limits);
+    boolean isShortOf(Measure measure, Bound bound) {
+        return measure.of(use) - measure.of(idle) > bound.most(measure) * measure.of(limits);
     }
 
     /** Whether its apps take under half of the memory that is due to it. */

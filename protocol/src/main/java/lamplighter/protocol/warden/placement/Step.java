@@ -20,6 +20,7 @@ import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
+import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -185,11 +186,18 @@ public final class Step {
         if (standingBy == null) {
             Roster roster = placement.roster;
             standingBy = roster.standbysSince(Roster.EMPTY)
-                    .filter(slot -> placement.fitness.overdue().contains(roster.heirNumber(slot)))
+                    .filter(slot -> hasFallenSilent(roster.heir(slot)))
                     .mapToObj(roster::standbyNumber)
                     .collect(toSet());
         }
         return placement.loads.of(member).recovering() || standingBy.contains(member.number());
+    }
+
+    /** An alarm gives a box standbys before it is overdue. One that is unwell or on probation has them all the time. */
+    private boolean hasFallenSilent(@Nullable Member heir) {
+        return heir != null
+                && (placement.fitness.overdue().contains(heir.number())
+                        || (heir.state() == BoxState.SERVING && !heir.isStuck()));
     }
 
     /** Makes a move at once. */

@@ -79,6 +79,49 @@ class BalancerTest {
     }
 
     @Test
+    void aBoxThatOneHotAppOverloadsShedsItsOthersUntilItHasSomeToSpare() {
+        var fleet = new ModelFleet(placed(4, 80));
+        fleet.readsOnDemand = true;
+        IntStream.range(0, 80).forEach(slot -> fleet.run(slot, 10, 10));
+        List<ModelFleet.App> apps = fleet.appsOn(1).toList();
+        apps.get(0).uses = new Resources(10, 700);
+        apps.get(1).uses = new Resources(10, 100);
+
+        fleet.runFor(60);
+
+        assertThat(fleet.use(1, Measure.CPU)).isBetween(800L, 850L);
+        assertThat(fleet.appsOn(1)).contains(apps.get(0));
+    }
+
+    @Test
+    void theHotAppStaysThoughABoxIsEmpty() {
+        var fleet = new ModelFleet(placed(4, 80));
+        IntStream.range(0, 80)
+                .filter(slot -> fleet.roster.heirNumber(slot) == 1)
+                .forEach(slot -> fleet.run(slot, 10, 10));
+        ModelFleet.App hot = fleet.apps.getFirst();
+        hot.uses = new Resources(10, 800);
+
+        fleet.runFor(60);
+
+        assertThat(fleet.use(1, Measure.CPU)).isLessThanOrEqualTo(920);
+        assertThat(fleet.appsOn(1)).contains(hot);
+    }
+
+    @Test
+    void noAppIsMovedForBalanceWhileItStarts() {
+        var fleet = new ModelFleet(placed(1, 8));
+        IntStream.range(0, 8).forEach(slot -> fleet.run(slot, 300, 100).readyAt = 60);
+        fleet.change(joining(List.of(member(2, 4, 1))));
+
+        fleet.runFor(59);
+        assertThat(fleet.restarts).isZero();
+
+        fleet.runFor(30);
+        assertThat(fleet.restarts).isPositive();
+    }
+
+    @Test
     void aLargeAppStaysWhereMovingItWouldOnlyMoveTheExcess() {
         var fleet = new ModelFleet(placed(4, 120));
         IntStream.range(0, 120).forEach(slot -> fleet.run(slot, 50, 1));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.Fleets;
@@ -64,12 +65,17 @@ final class ModelFleet {
     final Loads loads = new Loads(this::now);
     Roster roster;
     int startSeconds = 1;
+
+    /** Whether a beat is fresh only in the second after a step has asked for it, as under a steady load. */
+    boolean readsOnDemand;
+
     int restarts;
     int longestWait;
 
     private final Balancer balancer;
     private final Map<Integer, Integer> busyUntil = new HashMap<>();
     private final Set<Integer> proven = new HashSet<>();
+    private final Set<Integer> asked = new HashSet<>();
     private int second;
 
     ModelFleet(Roster roster) {
@@ -94,7 +100,13 @@ final class ModelFleet {
     int step() {
         second++;
         beat();
-        Step step = balancer.step(roster, Fleets.fitness(roster), _ -> true, MOST_MOVES_A_STEP, true);
+        Set<Integer> read = Set.copyOf(asked);
+        asked.clear();
+        Predicate<Member> isFresh = member -> {
+            asked.add(member.number());
+            return !readsOnDemand || read.contains(member.number());
+        };
+        Step step = balancer.step(roster, Fleets.fitness(roster), isFresh, MOST_MOVES_A_STEP, true);
         Roster next = Fleets.withHeirs(roster, step.heirs());
         moves.addAll(next.movesSince(roster));
         int made = next.movesSince(roster).size() + step.splits().size();

@@ -90,6 +90,26 @@ class PlacementByCostTest {
         assertThat(fleet.roster.heirNumber(cheap)).isEqualTo(2);
     }
 
+    /** A box that has been relieved of all but its hot app has the most memory free, and so refuses to be nobody's standing heir. */
+    @Test
+    void theBusiestBoxDoesNotInheritABusyAppThoughNoOtherHasTheMemory() {
+        var fleet = new ModelFleet(placed(4, 4));
+        IntFunction<Integer> slotOf = box -> IntStream.range(0, 4)
+                .filter(slot -> fleet.roster.heirNumber(slot) == box)
+                .findAny()
+                .orElseThrow();
+        int busy = slotOf.apply(1);
+        fleet.run(busy, 100, 400).startMillis = 500;
+        fleet.run(slotOf.apply(2), 100, 800);
+        fleet.run(slotOf.apply(3), 2950, 550);
+        fleet.run(slotOf.apply(4), 2950, 200);
+        fleet.standingHeirs.put(busy, 2);
+
+        fleet.change(leaving(fleet.roster, List.of(fleet.roster.member(1))));
+
+        assertThat(fleet.roster.heirNumber(busy)).isEqualTo(4);
+    }
+
     /** Thirty starts of a second each have eleven cores. */
     @Test
     void norDoesOneGetAPileOfThemWhileOthersIdle() {
