@@ -41,6 +41,9 @@ public final class Loop implements Scheduler {
 
     private static final int STACK_BYTES = 256 << 10;
 
+    /** A lone core is never idle while an app waits for it. */
+    private static final boolean MAY_POLL = Runtime.getRuntime().availableProcessors() > 1;
+
     /** A descriptor to wait for. */
     public interface Source {
         /** Asked before every wait. A negative one is not waited for. */
@@ -73,6 +76,7 @@ public final class Loop implements Scheduler {
     private final TreeSet<Due> timers =
             new TreeSet<>(Comparator.<Due>comparingLong(due -> due.nanos).thenComparingLong(due -> due.serial));
     private final Syscalls calls = new Syscalls();
+    private final Polling polling = new Polling(System::nanoTime);
 
     /** For other threads, under this object's lock. */
     private final Syscalls wakingCalls = new Syscalls();
@@ -87,6 +91,7 @@ public final class Loop implements Scheduler {
     private final Thread thread;
     private Consumer<Throwable> failed = _ -> {};
     private Source[] sources = {};
+    private boolean hasJustServed;
     private volatile boolean stopped;
 
     public Loop(String name) throws IOException {
@@ -209,7 +214,7 @@ public final class Loop implements Scheduler {
             memory.set(JAVA_INT, pollEntry(i), watched[i].descriptor());
         }
         looks.set(-1);
-        int ready = calls.poll(memory.address() + BELL, 1 + watched.length, tasks.isEmpty() ? millis : 0);
+        int ready = poll(1 + watched.length, tasks.isEmpty() ? millis : 0);
         looks.set(0);
         if (ready < 0 && ready != -Syscalls.EINTR) {
             throw new IllegalStateException("poll failed with error " + -ready);
@@ -220,9 +225,20 @@ public final class Loop implements Scheduler {
         // One source may close another, whose number could then be another volume's.
         for (int i = 0; ready > 0 && i < watched.length && Arrays.equals(watched, sources); i++) {
             if (memory.get(JAVA_SHORT, pollEntry(i) + 6) != 0) {
+                hasJustServed = true;
                 watched[i].ready();
             }
         }
+    }
+
+    private int poll(int count, int millis) {
+        long entries = memory.address() + BELL;
+        int ready = 0;
+        if (MAY_POLL && hasJustServed && millis != 0) {
+            hasJustServed = false;
+            ready = polling.poll(() -> calls.poll(entries, count, 0));
+        }
+        return ready != 0 ? ready : calls.poll(entries, count, millis);
     }
 
     private static long pollEntry(int source) {

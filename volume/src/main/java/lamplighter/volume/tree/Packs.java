@@ -125,7 +125,8 @@ final class Packs {
         unsent.forEach(pack -> handOver(pack, sink));
         unsent.clear();
         while (unsentBytes > mostKeptBytes) {
-            // The newest. A database rewrites a page only after a round through its buffers, which the oldest would just miss.
+            // The newest. A database rewrites a page only after a round through its buffers, which the oldest would
+            // just miss.
             handOver(hot.removeLast(), sink);
         }
         dropped.forEach(sink::drop);
