@@ -34,6 +34,10 @@ final class Replies {
     private static final long FOR_EVER_SECONDS = 1L << 30;
     private static final int STATX_BASIC_AND_BIRTH = 0xfff;
     private static final int BLOCK = 4096;
+
+    /** Programs size their buffers by it, and each write is a trip. This is the most that glibc takes, and more would make small reads dearer. */
+    private static final int IO_BLOCK = 8192;
+
     private static final int ENTRY_BYTES = 128;
     private static final int DIRENT_BYTES = 24;
     private static final byte[] ZEROS = new byte[ENTRY_BYTES];
@@ -89,13 +93,13 @@ final class Replies {
         }
         out.putInt(inode.mode()).putInt(inode.links());
         out.putInt(ids.outside(inode.uid())).putInt(ids.outside(inode.gid()));
-        out.putInt(0).putInt(BLOCK).putInt(0);
+        out.putInt(0).putInt(IO_BLOCK).putInt(0);
     }
 
     /** {@code fuse_statx_out}, which alone has the time of birth. */
     void statx(ByteBuffer out, Inode inode) {
         out.putLong(FOR_EVER_SECONDS).put(ZEROS, 0, 24);
-        out.putInt(STATX_BASIC_AND_BIRTH).putInt(BLOCK).putLong(0);
+        out.putInt(STATX_BASIC_AND_BIRTH).putInt(IO_BLOCK).putLong(0);
         out.putInt(inode.links()).putInt(ids.outside(inode.uid())).putInt(ids.outside(inode.gid()));
         out.putShort((short) inode.mode()).putShort((short) 0);
         out.putLong(inode.number()).putLong(inode.size()).putLong(blocks(inode)).putLong(0);
