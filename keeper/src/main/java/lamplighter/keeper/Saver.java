@@ -259,7 +259,16 @@ final class Saver implements Contents, ObjectSink {
     }
 
     private ObjectId keep(StoredObject object) {
-        objects.added(object);
+        if (volume.hasRoom()) {
+            objects.added(object);
+        } else {
+            // A cut may make hundreds. To write them all to a slow disk in one step would pass for a hang.
+            scheduler.execute(() -> {
+                if (!isClosed && volume.objects().contains(object.id())) {
+                    objects.added(object);
+                }
+            });
+        }
         hot.written(object.id());
         return object.id();
     }
