@@ -37,6 +37,7 @@ ROWS_PER_MB = 6667
 ROWS_PER_COMMIT = 2000
 PAGE = 4096
 VALUE = 100_000
+WARM_READS = 100_000
 
 
 @dataclass
@@ -286,14 +287,19 @@ def reads(store: Store, options: argparse.Namespace, lines: list[str]) -> None:
     lines.append(f"the store alone, to curl on the box's cores, 16 at a time: {_fetch_rate(store, options):.0f} MB/s")
     for readers in options.readers:
         costs, numbers = list[str](), random.sample(range(pages), pages // 16)
-        with _box(store, options) as box, ThreadPoolExecutor(readers) as pool, box.costs(costs):
-            began = time.perf_counter() + options.lease
-            with (box.open("reads", options.lease) / "file").open("rb") as file:
-                shares = [numbers[first::readers] for first in range(readers)]
-                times = [each for share in pool.map(partial(read, file.fileno()), shares) for each in share]
-            took = time.perf_counter() - began
+        with _box(store, options) as box, ThreadPoolExecutor(readers) as pool:
+            with box.costs(costs):
+                began = time.perf_counter() + options.lease
+                path = box.open("reads", options.lease) / "file"
+                with path.open("rb") as file:
+                    shares = [numbers[first::readers] for first in range(readers)]
+                    times = [each for share in pool.map(partial(read, file.fileno()), shares) for each in share]
+                took = time.perf_counter() - began
+            with path.open("r+b") as file, box.costs(costs):
+                warm = pool.submit(read, file.fileno(), random.choices(numbers, k=WARM_READS)).result()
         rate = f"{pages * PAGE / 1e6 / took:.0f} MB/s, {took:.1f} s, each {percentiles(times)}"
         lines.append(f"reads of {pages * PAGE / 1e6:.0f} MB, {readers} at a time: {rate} {costs[0]}")
+        lines.append(f"then {WARM_READS} warm ones, open for writing: {sum(warm) / 1000:.1f} s {costs[1]}")
 
 
 def main() -> None:
