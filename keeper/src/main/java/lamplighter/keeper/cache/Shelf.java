@@ -1,5 +1,6 @@
 package lamplighter.keeper.cache;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static lamplighter.volume.StoredObject.PAGE;
@@ -9,11 +10,14 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import lamplighter.keeper.loop.Buffer;
+import lamplighter.keeper.loop.Syscalls;
+import lamplighter.node.SystemCall;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.tree.Piece;
@@ -26,6 +30,11 @@ public final class Shelf implements AutoCloseable {
     private final DiskCache cache;
     private final String volume;
     private final Path folder;
+    private final byte[] prefix;
+
+    /** A channel would take as long to make and close as the read itself takes. */
+    private final Syscalls calls = new Syscalls();
+
     private volatile boolean hasComplained;
     private volatile boolean isFailing;
 
@@ -33,6 +42,7 @@ public final class Shelf implements AutoCloseable {
         this.cache = cache;
         this.volume = volume;
         this.folder = folder;
+        prefix = (folder + "/").getBytes(Charset.forName(System.getProperty("native.encoding")));
     }
 
     /** Whether the object was cached. Only a read tells whether it still is. */
@@ -50,32 +60,43 @@ public final class Shelf implements AutoCloseable {
         if (cache.disk.isStalled() || !has(object)) {
             return false;
         }
-        try (var file = FileChannel.open(folder.resolve(object.toString()));
-                var scratch = Buffer.borrow()) {
-            for (Piece piece : pieces) {
-                fill(file, piece, scratch.bytes(), out);
+        boolean isWhole;
+        try (var scratch = Buffer.borrow()) {
+            scratch.bytes()
+                    .put(prefix)
+                    .put(object.toString().getBytes(US_ASCII))
+                    .put((byte) 0);
+            int file = calls.open(scratch.address(), SystemCall.O_CLOEXEC);
+            isWhole = file >= 0;
+            try {
+                for (Piece piece : pieces) {
+                    isWhole = isWhole && fill(file, piece, scratch, out);
+                }
+            } finally {
+                calls.close(file);
             }
-            return true;
-        } catch (IOException _) {
-            remove(object);
-            return false;
         }
+        if (!isWhole) {
+            remove(object);
+        }
+        return isWhole;
     }
 
-    private static void fill(FileChannel file, Piece piece, ByteBuffer stored, ByteBuffer out) throws IOException {
+    private boolean fill(int file, Piece piece, Buffer scratch, ByteBuffer out) {
         int end = Math.ceilDiv(piece.offset() + piece.length(), PAGE);
         for (int first = piece.offset() / PAGE; first < end; first += PAGES_AT_ONCE) {
             int pages = Math.min(end - first, PAGES_AT_ONCE);
-            file.read(stored.clear().limit(pages * STORED_PAGE), (long) first * STORED_PAGE);
-            stored.flip();
+            int length = calls.pread(file, scratch.address(), pages * STORED_PAGE, (long) first * STORED_PAGE);
+            ByteBuffer stored = scratch.bytes().clear().limit(Math.max(0, length));
             for (int i = 0; i < pages; i++) {
                 stored.position(Math.min(i * STORED_PAGE, stored.limit()));
                 if (!StoredObject.holdsPage(piece.object(), first + i, stored)) {
-                    throw new IOException("a cached page is damaged");
+                    return false;
                 }
                 copy(piece, first + i, stored, out);
             }
         }
+        return true;
     }
 
     /** Fills a piece of an object that has just been fetched. */
