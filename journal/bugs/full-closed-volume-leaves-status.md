@@ -1,11 +1,15 @@
 # A full volume that is closed can drop out of `status`
 
-**Found by** the author of the list of full volumes, by reading. A test then showed the case of `apps set`.
+**Found by** the author of the list of full volumes, by reading. Tests then showed each case. Two are fixed, and one is open.
 
-**How it shows.** `status` stops naming a full volume whose app sleeps: after `apps set`, after a move to another slot, or if its box dies before the slot's next write. It names the volume again once that is opened.
+**How it showed.** `status` stopped naming a full volume whose app sleeps: after `apps set`, after a move to another slot, or if its box died before the slot's next write. It named the volume again once that was opened.
 
-**Cause.** The slot's binding stores only that a volume was nearly full, and not its size. So a change that may have raised the quota clears the mark. The mark does not move with its app, and it waits for a write that is made for another reason.
+**Cause.** The slot's binding stored only that a volume was nearly full. So any change to the definition cleared the mark, since it might have raised the quota. The mark did not move with its app. It also waits for a write that is made for another reason.
 
-**Not tried.** To store the size and the count of files with the app's state, and judge them by the present quota.
+**Fix.** The binding stores the least quota with which the volume would have room (`FullVolume`), and only a version with that much, or with no folders, clears the mark. A move takes it along. That costs a number for each such volume.
 
-**Test.** `FullVolumeTest.statusStillNamesItAfterAChangeThatLeavesItsQuota` is expected to fail.
+**What is left.** The write that records a volume's last save usually carries the news. But a volume that fills in the last seconds of a run can be measured after that write, and its box may die before the next.
+
+**Tried.** To have the news cause a write. The simulator's rule that a quiet slot is never rewritten does not count it as a change, and a report did not seem worth loosening that rule.
+
+**Tests.** In `FullVolumeTest`, `statusStillNamesItAfterAChangeThatLeavesItsQuota`, `orRaisesItByTooLittle` and `andAfterAMoveToAnotherSlot`. `andAfterItsBoxHasDiedBeforeTheSlotsNextWrite` is expected to fail.

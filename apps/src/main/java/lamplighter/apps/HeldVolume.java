@@ -314,7 +314,10 @@ final class HeldVolume implements LoadedVolume.Holder {
         if (loaded != null && loaded.isOpen()) {
             loaded.lookForChanges();
             if (loaded.bytes().isPresent()) {
-                tenure.volumeIsNearlyFull(loaded.isNearlyFull(version.volumeBytes()));
+                tenure.volumeIsNearlyFull(
+                        loaded.isNearlyFull(version.volumeBytes())
+                                ? OptionalLong.of(loaded.roomAt())
+                                : OptionalLong.empty());
             }
             volumes.survey.add(VolumeUse.of(
                     tenure.app().name(),

@@ -41,6 +41,7 @@ import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.catalog.AppName;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.Refusal;
@@ -363,6 +364,13 @@ public final class HostedApps implements Apps {
     @Override
     public void volumeWasSaved(VolumeMark mark) {
         traffic.execute(() -> box.volumes.marks.hear(mark));
+    }
+
+    @Override
+    public void inheritLostWrites(List<VolumeUse.Loss> losses) {
+        traffic.execute(() -> box.volumes.lost.inherit(losses));
+        // A beat that lacked them would make a command take them for new in the next.
+        usage = usage.with(VolumeUse.NONE.losing(losses));
     }
 
     @Override

@@ -279,8 +279,12 @@ public final class LoadedVolume {
 
     /** Whether it had used nine tenths of its bytes or of its files when it was last measured. */
     boolean isNearlyFull(long quotaBytes) {
-        return 10 * bytes.orElse(0) >= 9 * quotaBytes
-                || 10L * files >= 9L * Quota.of(quotaBytes).files();
+        return quotaBytes < roomAt();
+    }
+
+    /** The least quota with which it would not have been nearly full. */
+    long roomAt() {
+        return Math.max(10 * bytes.orElse(0) / 9 + 1, Quota.bytesFor(10L * files / 9 + 1));
     }
 
     /** How many heads it has had since this was last asked. */

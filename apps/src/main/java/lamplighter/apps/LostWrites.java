@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes that a box has been forced to give up. It says so in its log and in its beats, where commands look (rule 28). */
 final class LostWrites {
-    private static final Duration TOLD_FOR = Duration.ofHours(1);
     private static final Duration LOOK_GAP = Duration.ofMillis(100);
     private static final int MOST_TOLD = 16;
 
@@ -41,10 +40,15 @@ final class LostWrites {
         }
     }
 
+    /** From an earlier agent, which had the same clock. */
+    void inherit(List<Loss> earlier) {
+        losses.addAll(earlier);
+    }
+
     /** For the next beats. */
     List<Loss> survey() {
         isSurveyed = true;
-        losses.removeIf(loss -> new LocalTick(loss.at()).plus(TOLD_FOR).isBefore(traffic.now()));
+        losses.removeIf(loss -> new LocalTick(loss.at()).plus(Loss.TOLD_FOR).isBefore(traffic.now()));
         return List.copyOf(losses);
     }
 

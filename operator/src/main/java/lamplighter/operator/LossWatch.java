@@ -59,7 +59,8 @@ public final class LossWatch {
                         })));
     }
 
-    private static CompletableFuture<List<Loss>> read(Session session, Collection<String> boxes) {
+    /** Those that these boxes' beats tell of. */
+    public static CompletableFuture<List<Loss>> read(Session session, Collection<String> boxes) {
         var losses = new ArrayList<Loss>();
         return session.each(
                         boxes,

@@ -261,9 +261,7 @@ public final class AppRestore {
                             return new Order.Adopt(
                                     ref.id(),
                                     found.binding().fenceOf(ref.id()),
-                                    state.alone().named(ref.name()),
-                                    null,
-                                    null);
+                                    state.alone().named(ref.name()));
                         })
                         .thenCompose(_ -> app.amend((_, now) -> {
                             requireStopped(now, ref);

@@ -116,7 +116,11 @@ final class AppSteps {
                                 Step.of(app).version(),
                                 state.with(state.versions()),
                                 stopped.failedStarts().get(app.id()),
-                                stopped.suspicion().heldBack().get(app.id()))));
+                                stopped.suspicion().heldBack().get(app.id()),
+                                stopped.fullVolumes().stream()
+                                        .filter(full -> full.app().id().equals(app.id()))
+                                        .findAny()
+                                        .orElse(null))));
     }
 
     /**

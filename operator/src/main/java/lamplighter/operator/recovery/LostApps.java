@@ -161,7 +161,7 @@ public final class LostApps {
                     return giveDefinitions(app, catalog.head().version(), state);
                 }
                 // It is placed only if it is still due, so a late one cannot replace a newer commit.
-                var adopt = new Order.Adopt(app.id(), binding.get().fenceOf(app.id()), state.alone(), null, null);
+                var adopt = new Order.Adopt(app.id(), binding.get().fenceOf(app.id()), state.alone());
                 return changes.orders()
                         .give(
                                 app.slot(),

@@ -13,12 +13,14 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.operator.Beats;
+import lamplighter.operator.LossWatch;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.operator.Slots;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.link.EdgeDirectory;
 import lamplighter.protocol.state.link.EdgeProfile;
@@ -41,6 +43,7 @@ public final class OwnerSurvey {
 
     private final Progress progress;
     private final SortedMap<String, Beats.Stored> beats = new TreeMap<>();
+    private List<VolumeUse.Loss> lostByDeparted = List.of();
     private final Map<Integer, SlotStatus> byMatchingHeir = new HashMap<>();
     private final SortedMap<Integer, SlotStatus> byBinding = new TreeMap<>();
     private final List<Integer> doubtful = new ArrayList<>();
@@ -189,7 +192,19 @@ public final class OwnerSurvey {
         listing.entries().stream()
                 .filter(entry -> Beat.signalOfSize(entry.size()) != BoxState.SEALED.signal())
                 .forEach(entry -> names.add(entry.key().substring(Beat.PREFIX.length())));
-        return readBeats(names);
+        List<String> departed = listing.entries().stream()
+                .filter(entry -> listing.now().since(entry.modified()).compareTo(VolumeUse.Loss.TOLD_FOR) < 0)
+                .map(entry -> entry.key().substring(Beat.PREFIX.length()))
+                .filter(box -> !names.contains(box))
+                .toList();
+        return readBeats(names)
+                .thenCompose(_ -> LossWatch.read(session, departed))
+                .thenAccept(losses -> lostByDeparted = losses);
+    }
+
+    /** What the sealed beats of the last hour say that their boxes gave up. */
+    List<VolumeUse.Loss> lostByDeparted() {
+        return lostByDeparted;
     }
 
     private CompletableFuture<Void> readBeats(Collection<String> names) {

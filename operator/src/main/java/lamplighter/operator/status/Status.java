@@ -51,6 +51,7 @@ import lamplighter.protocol.warden.placement.Headroom;
  * @param lostApps the names of the {@link LostApps}
  * @param refusedApps those that no box would start, by name, with the reason
  * @param unnamedRefusedApps the apps of further slots that no box would start. Nobody has looked whether they are suspended.
+ * @param lostByDeparted writes that boxes gave up before they left the fleet
  */
 public record Status(
         Roster roster,
@@ -67,6 +68,7 @@ public record Status(
         long unnamedRefusedApps,
         ReachReports reach,
         List<String> edgeAdvice,
+        List<VolumeUse.Loss> lostByDeparted,
         StoreTime now) {
     /** Bindings read between two looks at whether a dark hostname has turned up. */
     private static final int ROUND = 512;
@@ -275,6 +277,7 @@ public record Status(
                                         .sum(),
                                 survey.reach(),
                                 EdgeAdvice.on(survey),
+                                survey.lostByDeparted(),
                                 now));
             });
         });
@@ -307,6 +310,6 @@ public record Status(
         return beating().stream()
                 .flatMap(box -> Stream.ofNullable(
                         requireNonNull(box.beat()).load().usage().volumes()))
-                .reduce(VolumeUse.NONE, VolumeUse::plus);
+                .reduce(VolumeUse.NONE.losing(lostByDeparted), VolumeUse::plus);
     }
 }

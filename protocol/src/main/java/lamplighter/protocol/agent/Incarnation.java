@@ -33,6 +33,7 @@ import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.KnownFormats;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.beat.Usage;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.HeirNote;
@@ -242,12 +243,14 @@ final class Incarnation {
                 edgeSessions.newestCatalog(),
                 vouching.threeWitnessesAt(),
                 holdings.leftToOthers(),
-                holdings.formerSlots());
+                holdings.formerSlots(),
+                requireNonNullElse(apps.usage().volumes(), VolumeUse.NONE).lost());
     }
 
     /** In place of {@link #start}. */
     void restore(SavedBox saved, Member member) {
         composer.born = saved.born();
+        apps.inheritLostWrites(requireNonNullElse(saved.lostWrites(), List.of()));
         follower.revisionClock().restore(saved.revisions());
         beatWriter.restore(saved.beats());
         vouching.restore(saved.terms(), requireNonNullElse(saved.threeWitnessesAt(), LocalTick.LONG_AGO));

@@ -9,6 +9,7 @@ import lamplighter.protocol.agent.slots.Holding;
 import lamplighter.protocol.agent.slots.SeenBinding;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Starts;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.roster.RevisionClock;
 import org.jspecify.annotations.Nullable;
@@ -41,4 +42,5 @@ public record SavedBox(
         @Nullable Long catalog,
         @Nullable LocalTick threeWitnessesAt,
         @Nullable List<Integer> leftToOthers,
-        @Nullable Map<Integer, Long> formerSlots) {}
+        @Nullable Map<Integer, Long> formerSlots,
+        @Nullable List<VolumeUse.Loss> lostWrites) {}

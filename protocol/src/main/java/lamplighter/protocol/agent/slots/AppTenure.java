@@ -2,6 +2,7 @@ package lamplighter.protocol.agent.slots;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -165,8 +166,12 @@ public interface AppTenure {
     /** Its requests fail by its own fault, as they would on any box. Null says that it has had a fresh start. It is only reported. */
     default void noteFault(@Nullable String why) {}
 
-    /** For later owners to report. Say it about every second while the volume is open. */
-    default void volumeIsNearlyFull(boolean isFull) {}
+    /**
+     * For later owners to report. Say it about every second while the volume is open.
+     *
+     * @param roomAt the least quota with which it would not be, or empty if it is not
+     */
+    default void volumeIsNearlyFull(OptionalLong roomAt) {}
 
     /** The box has no room to start the app, which is wanted. Say it again every second while that lasts. */
     void foundNoRoom();

@@ -19,6 +19,7 @@ import lamplighter.protocol.state.app.VolumeMark;
 import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Cost;
 import lamplighter.protocol.state.beat.Usage;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Profile;
 
 /**
@@ -228,6 +229,9 @@ public interface Apps {
 
     /** The same for a save of another incarnation than this one. So it counts against an opening that has been made, too. */
     default void anotherOwnerSaved(String incarnation, VolumeMark mark) {}
+
+    /** From the agent that this one replaces. Its {@link #usage} goes on telling of them. */
+    default void inheritLostWrites(List<VolumeUse.Loss> losses) {}
 
     /** All the apps that have a {@linkplain AppLoad#saved mark} to tell of, whether or not they are worth listing. */
     default List<AppLoad> savingApps() {

@@ -3,9 +3,11 @@ package lamplighter.protocol.agent.slots;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.binding.BindingEdit;
+import lamplighter.protocol.state.binding.FullVolume;
 
 /**
  * News of which of a holding's volumes are nearly full, until the binding has it. The binding names them so that an owner which has not
@@ -15,21 +17,29 @@ final class FullVolumes {
     /** Every commit carries them all. A further one is reported only while it is open. */
     private static final int MOST_STORED = 16;
 
-    private final Map<AppRef, Boolean> unwritten = new LinkedHashMap<>();
+    private final Map<AppRef, OptionalLong> unwritten = new LinkedHashMap<>();
 
-    void note(AppRef app, boolean isFull, List<AppRef> stored) {
-        if (isFull == stored.contains(app)) {
+    /** @param roomAt as in {@link FullVolume}, and empty unless the volume is nearly full */
+    void note(AppRef app, OptionalLong roomAt, List<FullVolume> stored) {
+        boolean isStored =
+                roomAt.isPresent() ? stored.contains(new FullVolume(app, roomAt.getAsLong())) : !names(stored, app);
+        if (isStored) {
             unwritten.remove(app);
-        } else if (!isFull || over(stored).count() < MOST_STORED) {
-            unwritten.put(app, isFull);
+        } else if (roomAt.isEmpty()
+                || over(stored).filter(other -> !other.equals(app)).count() < MOST_STORED) {
+            unwritten.put(app, roomAt);
         }
     }
 
+    private static boolean names(List<FullVolume> stored, AppRef app) {
+        return stored.stream().anyMatch(full -> full.app().equals(app));
+    }
+
     /** Those that the next write will name. */
-    Stream<AppRef> over(List<AppRef> stored) {
-        return Stream.concat(stored.stream(), unwritten.keySet().stream())
+    Stream<AppRef> over(List<FullVolume> stored) {
+        return Stream.concat(stored.stream().map(FullVolume::app), unwritten.keySet().stream())
                 .distinct()
-                .filter(app -> unwritten.getOrDefault(app, true));
+                .filter(app -> !unwritten.containsKey(app) || unwritten.get(app).isPresent());
     }
 
     /** If that write is lost, so is the news, until its app says it again. */

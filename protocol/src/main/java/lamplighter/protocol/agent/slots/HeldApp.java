@@ -2,6 +2,7 @@ package lamplighter.protocol.agent.slots;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -396,10 +397,10 @@ final class HeldApp implements AppTenure {
     }
 
     @Override
-    public void volumeIsNearlyFull(boolean isFull) {
+    public void volumeIsNearlyFull(OptionalLong roomAt) {
         ownership.context().scheduler().execute(() -> {
             if (isOpen()) {
-                holding.noteFullness(app, isFull);
+                holding.noteFullness(app, roomAt);
             }
         });
     }

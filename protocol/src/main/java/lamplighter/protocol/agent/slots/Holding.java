@@ -329,9 +329,9 @@ public final class Holding implements Tenure {
         return definitions;
     }
 
-    void noteFullness(AppRef app, boolean isFull) {
+    void noteFullness(AppRef app, OptionalLong roomAt) {
         if (ownership.roster().format() >= Format.V5) {
-            fullVolumes.note(app, isFull, binding.fullVolumes());
+            fullVolumes.note(app, roomAt, binding.fullVolumes());
         }
     }
 

@@ -3,6 +3,7 @@ package lamplighter.protocol.state.beat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,6 +31,8 @@ public record VolumeUse(
 
     /** @param at a reading of its box's own clock, which only tells one loss from another */
     public record Loss(String app, String why, long at) {
+        public static final Duration TOLD_FOR = Duration.ofHours(1);
+
         public String text() {
             return text(app, why);
         }

@@ -24,7 +24,6 @@ import lamplighter.protocol.kernel.calls.ConditionalWrite;
 import lamplighter.protocol.kernel.calls.VerifiedRead;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
-import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import lamplighter.protocol.state.roster.Roster;
@@ -76,7 +75,7 @@ public record Binding(
 
         @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) List<Order.Unprepared> unprepared,
         @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> restarted,
-        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<AppRef> fullVolumes,
+        @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) List<FullVolume> fullVolumes,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         SortedMap<AppId, FailedStarts> failedStarts,

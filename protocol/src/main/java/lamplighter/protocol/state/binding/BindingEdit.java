@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -32,7 +34,7 @@ public final class BindingEdit {
     private final List<AppId> declined;
     private final List<Order.Unprepared> unprepared;
     private final List<String> restarted;
-    private final List<AppRef> fullVolumes;
+    private final List<FullVolume> fullVolumes;
     private final SortedMap<AppId, FailedStarts> failedStarts;
 
     private long generation;
@@ -102,15 +104,27 @@ public final class BindingEdit {
                 state);
     }
 
-    public void volumeIsFull(AppRef app, boolean isFull) {
+    /** @param roomAt as in {@link FullVolume}, and empty unless the volume is nearly full */
+    public void volumeIsFull(AppRef app, OptionalLong roomAt) {
         forgetFullVolume(app.id());
-        if (isFull) {
-            fullVolumes.add(app);
-        }
+        roomAt.ifPresent(quota -> fullVolumes.add(new FullVolume(app, quota)));
     }
 
     private void forgetFullVolume(AppId app) {
-        fullVolumes.removeIf(full -> full.id().equals(app));
+        fullVolumes.removeIf(full -> full.app().id().equals(app));
+    }
+
+    /** A deploy that fails starts the old version, which says it again. */
+    private void reviewFullVolume(DefinitionEdit edit) {
+        fullVolumes.removeIf(full -> full.app().id().equals(edit.app().id())
+                && switch (edit) {
+                    case DefinitionEdit.SetNext set ->
+                        full.isRelievedBy(set.next().definition());
+                    case DefinitionEdit.BeginDeploy begin ->
+                        full.isRelievedBy(begin.next().definition());
+                    case DefinitionEdit.Replace _, DefinitionEdit.SetVolume _ -> true;
+                    default -> false;
+                });
     }
 
     /** Marks it as a box's write. */
@@ -173,6 +187,7 @@ public final class BindingEdit {
                 && change.suspension().isOn()) {
             suspicion = suspicion.holding(change.app().id(), null); // It is no longer failing, and cannot run.
         }
+        reviewFullVolume(edit);
         return state(state.edited(edit));
     }
 
@@ -257,10 +272,7 @@ public final class BindingEdit {
                     failedStarts.remove(restart.app());
                     suspicion = suspicion.holding(restart.app(), null);
                 }
-                case Order.Define define -> {
-                    failedStarts.remove(define.app());
-                    forgetFullVolume(define.app()); // Its quota may have changed.
-                }
+                case Order.Define define -> failedStarts.remove(define.app());
                 case Order.Deploy deploy
                 when deploy.mayMove() && stops(due, deploy.app().id()) -> {}
                 case Order.Deploy deploy -> endDeploy(deploy, Versions.Ending.INTERRUPTED, "the app was moved");
@@ -277,6 +289,8 @@ public final class BindingEdit {
                     fences = fences.leaving(adopt.app(), null);
                     failedStarts.compute(adopt.app(), (_, _) -> adopt.failedStarts());
                     suspicion = suspicion.holding(adopt.app(), adopt.heldBack());
+                    forgetFullVolume(adopt.app());
+                    Optional.ofNullable(adopt.fullVolume()).ifPresent(fullVolumes::add);
                 }
             }
         }

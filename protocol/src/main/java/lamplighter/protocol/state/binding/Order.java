@@ -202,8 +202,14 @@ public sealed interface Order {
             long version,
             SavedState state,
             @Nullable FailedStarts failedStarts,
-            Suspicion.@Nullable HeldBack heldBack)
+            Suspicion.@Nullable HeldBack heldBack,
+            @Format5 @Nullable FullVolume fullVolume)
             implements Fencing {
+        /** For state that does not come from another slot. */
+        public Adopt(AppId app, long version, SavedState state) {
+            this(app, version, state, null, null, null);
+        }
+
         @Override
         public Object key() {
             return List.of(app, version);

@@ -101,9 +101,7 @@ class StateTreeTest {
         AppId app = AppId.random(context);
         SavedState state = SavedState.of("app", new byte[] {7});
 
-        binding = binding.next("order")
-                .order(new Order.Adopt(app, 5, state, null, null))
-                .finish();
+        binding = binding.next("order").order(new Order.Adopt(app, 5, state)).finish();
 
         assertThat(find(app)).isSameAs(state);
     }

@@ -120,15 +120,22 @@ class LateSaveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void statusShowsALossAfterItsBoxHasExited() {
         statusShowsALossAfter(() -> box.terminate(() -> {}));
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void statusShowsALossAfterItsBoxWasUpgraded() {
         statusShowsALossAfter(() -> box.agent().upgrade());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
+    void statusShowsALossAfterItsBoxWasRestarted() {
+        statusShowsALossAfter(() -> {
+            box.powerOff();
+            box.start();
+        });
     }
 
     private void statusShowsALossAfter(Runnable event) {

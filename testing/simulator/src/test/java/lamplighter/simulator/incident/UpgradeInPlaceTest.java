@@ -239,6 +239,7 @@ class UpgradeInPlaceTest extends Incident {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 }
