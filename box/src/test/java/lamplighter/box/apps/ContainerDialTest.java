@@ -4,6 +4,7 @@ import static lamplighter.box.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -70,6 +71,28 @@ class ContainerDialTest {
         Sockets.closeNow(dials.getFirst().get());
         assertThat(dials.getLast().await().cause()).isInstanceOf(ConnectException.class);
         eventually("the namespace is closed", () -> timesOpen() == 0);
+    }
+
+    @Test
+    void aPortWithNoListenerRefuses() throws Exception {
+        app.close();
+
+        assertThat(dial(namespace).await().cause()).isExactlyInstanceOf(ConnectException.class);
+    }
+
+    /** The box tries again after that, where a refusal would count against the app. */
+    @Test
+    void aFullListenQueueTimesOut() throws Exception {
+        try (var full = namespace.inside(ServerSocketChannel::open)) {
+            full.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 8081), 1);
+            String address = "127.0.0.1:8081@" + namespace;
+            for (int queued = 0; queued < 2; queued++) { // Linux takes one more than it is told.
+                Sockets.closeNow(Sockets.dial(loop, address, Duration.ofMinutes(1)).get());
+            }
+
+            assertThat(Sockets.dial(loop, address, Duration.ofMillis(25)).await().cause())
+                    .isInstanceOf(ConnectTimeoutException.class);
+        }
     }
 
     private Future<Channel> dial(NetworkNamespace inside) {

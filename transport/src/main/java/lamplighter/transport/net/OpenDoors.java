@@ -2,7 +2,6 @@ package lamplighter.transport.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.HashMap;
@@ -10,7 +9,7 @@ import java.util.Map;
 import lamplighter.node.NetworkNamespace;
 
 /**
- * Makes sockets in other network namespaces. Finding and checking one for each request was a tenth of a box's relay, so a loop holds each
+ * Enters other network namespaces, to make sockets there. Finding and checking one for each request was a tenth of a box's relay, so a loop holds each
  * open for a second (journal/giving-the-core-back.md). If its app has ended meanwhile, nothing listens there, and the dial is refused.
  */
 final class OpenDoors {
@@ -19,9 +18,9 @@ final class OpenDoors {
 
     private OpenDoors() {}
 
-    static Channel socketIn(NetworkNamespace namespace, EventLoop loop) throws IOException {
+    static <T> T inside(NetworkNamespace namespace, EventLoop loop, NetworkNamespace.Action<T> action) throws IOException {
         if (!loop.inEventLoop()) {
-            return namespace.inside(EventLoops.sockets()::newChannel);
+            return namespace.inside(action);
         }
         NetworkNamespace.Door door = OPEN.get().get(namespace);
         if (door == null) {
@@ -29,7 +28,7 @@ final class OpenDoors {
             OPEN.get().put(namespace, door);
             var _ = loop.schedule(() -> close(namespace), 1, SECONDS);
         }
-        return door.inside(EventLoops.sockets()::newChannel);
+        return door.inside(action);
     }
 
     private static void close(NetworkNamespace namespace) {

@@ -8,17 +8,23 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ConnectionPendingException;
 import java.time.Duration;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import lamplighter.node.HostPort;
 import lamplighter.node.NetworkNamespace;
 import lamplighter.transport.tls.MutualTls;
+import org.jspecify.annotations.Nullable;
 
 /** Opens and closes connections without ever blocking an event loop. Cancelling a dial closes its socket. */
 public final class Sockets {
@@ -50,11 +56,56 @@ public final class Sockets {
         }
         try {
             InetSocketAddress target = HostPort.parse(address.substring(0, at)).resolve();
-            Channel socket = OpenDoors.socketIn(NetworkNamespace.parse(address.substring(at + 1)), loop);
+            var namespace = NetworkNamespace.parse(address.substring(at + 1));
+            Channel connected = Epoll.isAvailable()
+                    ? connectAtOnce(OpenDoors.inside(namespace, loop, Socket::newSocketStream), target)
+                    : null;
+            if (connected != null) {
+                return register(loop, connected);
+            }
+            Channel socket = OpenDoors.inside(namespace, loop, EventLoops.sockets()::newChannel);
             return connect(loop, () -> socket, target, timeout);
         } catch (IOException | ChannelException e) {
             return loop.newFailedFuture(e);
         }
+    }
+
+    /**
+     * On one machine a handshake is over within the first call, and a second gives its outcome. That spares a request a timer and a trip
+     * through the loop, and the poll of a starting app a whole channel. Null if it is not over, as when the app's listen queue is full.
+     */
+    private static @Nullable Channel connectAtOnce(Socket socket, InetSocketAddress target) throws IOException {
+        Channel channel = null;
+        try {
+            if (socket.connect(target) || socket.connect(target)) {
+                socket.setKeepAlive(true);
+                channel = new EpollSocketChannel(socket.intValue());
+            }
+        } catch (ConnectionPendingException _) {
+            // It is dialled again, with a time limit.
+        } finally {
+            if (channel == null) {
+                socket.close();
+            }
+        }
+        return channel;
+    }
+
+    /** Never succeeds from within. */
+    private static Future<Channel> register(EventLoop loop, Channel connected) {
+        Promise<Channel> result = loop.newPromise();
+        connected.pipeline().addLast(new DiscardingHandler());
+        loop.execute(() -> {
+            var _ = loop.register(connected).addListener(_ -> {
+                if (!connected.isActive()) {
+                    result.tryFailure(new ConnectException("Connection reset"));
+                }
+                if (!result.trySuccess(connected) && connected.isRegistered()) {
+                    closeNow(connected);
+                }
+            });
+        });
+        return result;
     }
 
     /** As {@link #dial}, and succeeds only once the peer has proved that it holds the key with this fingerprint. */
