@@ -87,10 +87,13 @@ class ContainerDialTest {
             full.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 8081), 1);
             String address = "127.0.0.1:8081@" + namespace;
             for (int queued = 0; queued < 2; queued++) { // Linux takes one more than it is told.
-                Sockets.closeNow(Sockets.dial(loop, address, Duration.ofMinutes(1)).get());
+                Sockets.closeNow(
+                        Sockets.dial(loop, address, Duration.ofMinutes(1)).get());
             }
 
-            assertThat(Sockets.dial(loop, address, Duration.ofMillis(25)).await().cause())
+            assertThat(Sockets.dial(loop, address, Duration.ofMillis(25))
+                            .await()
+                            .cause())
                     .isInstanceOf(ConnectTimeoutException.class);
         }
     }

@@ -34,7 +34,7 @@ final class RunCgroup implements Enclosure {
         this.mayWait = mayWait;
         this.removal = removal;
         groups = new ProcessGroups(nice);
-        rank(Urgency.WANTED, 1);
+        cgroup.setCpuWeight(CpuShares.LEAST);
         entrances.add(Files.createDirectory(Path.of(cgroup.unified(), MAIN)) + "/cgroup.procs");
         entrances.addAll(cgroup.legacyEntrances());
         this.strays = strays;
@@ -85,7 +85,7 @@ final class RunCgroup implements Enclosure {
 
     @Override
     public void rank(Urgency urgency, double orphansWeight) {
-        cgroup.setCpuWeight(CpuShares.weightOf(urgency, orphansWeight));
+        cgroup.setCpuWeight(CpuShares.ofStart(urgency, orphansWeight));
     }
 
     @Override

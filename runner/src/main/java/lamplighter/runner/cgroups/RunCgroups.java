@@ -88,7 +88,7 @@ public final class RunCgroups implements Enclosures {
     /** It makes the cgroup at the first call. */
     @Override
     public Tool toolFor(Urgency urgency) {
-        List<String> entrances = entrancesOf(shares.toolsFor(urgency), CpuShares.weightOf(urgency, 1));
+        List<String> entrances = entrancesOf(shares.toolsFor(urgency), CpuShares.ofTools(urgency));
         // A tool would inherit the guard's rank, for the CPU and when memory is short.
         return new Tool(
                 entering(entrances.subList(0, entrances.size() - 1), "echo 1000 >/proc/self/oom_score_adj"),

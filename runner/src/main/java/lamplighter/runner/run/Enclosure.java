@@ -28,7 +28,7 @@ public interface Enclosure {
     /** @throws IOException with the cause, if the machine cannot enforce one of them */
     void limit(Limits limits) throws IOException;
 
-    /** Gives it the share of the CPU that such a start is due. It begins as {@link Urgency#WANTED}, below the apps that serve. */
+    /** Gives it the share of the CPU that such a start is due. It begins far below the apps that serve. */
     default void rank(Urgency urgency, double orphansWeight) {}
 
     /** Ranks it above the apps, until it is ranked again. Only while it runs none of an app's code. */

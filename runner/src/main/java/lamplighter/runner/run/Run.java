@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param environment the box's variables. A run inherits no others.
  * @param reach as it starts; null from an agent of 0.6.1
  * @param urgency of its start or preparation; null from an agent of 0.6.1
- * @param orphansWeight for the CPU, if it is an orphan. An app that serves has 1. Null from an agent of 0.6.1
+ * @param orphansWeight for the CPU, as an orphan. An app that serves has 1, and no other start gets more. Null from an agent of 0.6.1
  */
 public record Run(
         int id,
@@ -36,8 +36,9 @@ public record Run(
         }
     }
 
+    /** Until it is given a weight, its start has the least. */
     public Run(int id, String appId, String app, int port, Map<String, String> environment, RunSpec spec) {
-        this(id, appId, app, port, environment, spec, Reach.OPEN, Urgency.WANTED, 1.0);
+        this(id, appId, app, port, environment, spec, Reach.OPEN, Urgency.WANTED, 0.0);
     }
 
     /** Only a container can have any but {@link Reach#OPEN}. Another run ends before it starts. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import lamplighter.protocol.agent.slots.Urgency;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,8 +17,8 @@ class CpuSharesTest {
 
     /** An agent has a cgroup with a weight, or a low nice value, or neither. */
     @ParameterizedTest
-    @CsvSource({"10000, 0, 2500", "100, 0, 100", ", 0, 232", ", 10, 100"})
-    void appsGetAQuarterOfTheAgentsWeightUntilTheLastOrphanHasStarted(Integer ofAgent, int appNice, int raised)
+    @CsvSource({"10000, 0, 5000", "100, 0, 100", ", 0, 465", ", 10, 100"})
+    void appsGetHalfOfTheAgentsWeightUntilTheLastOrphanHasStarted(Integer ofAgent, int appNice, int raised)
             throws IOException {
         Path weight = weigh("box", 100);
         if (ofAgent != null) {
@@ -33,6 +34,21 @@ class CpuSharesTest {
         Files.writeString(weight, ""); // A write to a cgroup's file replaces all of it.
         second.run();
         assertThat(weight).hasContent("100");
+    }
+
+    /** A start's due is 0.25 beside one busy app, and 1 beside four. */
+    @ParameterizedTest
+    @CsvSource({
+        "ORPHAN, 0.25, 25",
+        "ORPHAN, 3, 300",
+        "WANTED, 0.25, 25",
+        "WANTED, 1, 100",
+        "WANTED, 3, 100",
+        "PLANNED, 0.75, 75",
+        "STANDING, 3, 20"
+    })
+    void aStartThatIsWaitedForKeepsItsShareAmongBusyApps(Urgency urgency, double due, int weight) {
+        assertThat(CpuShares.ofStart(urgency, due)).isEqualTo(weight);
     }
 
     private Path weigh(String cgroup, int weight) throws IOException {

@@ -18,7 +18,8 @@ final class OpenDoors {
 
     private OpenDoors() {}
 
-    static <T> T inside(NetworkNamespace namespace, EventLoop loop, NetworkNamespace.Action<T> action) throws IOException {
+    static <T> T inside(NetworkNamespace namespace, EventLoop loop, NetworkNamespace.Action<T> action)
+            throws IOException {
         if (!loop.inEventLoop()) {
             return namespace.inside(action);
         }
