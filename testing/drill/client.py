@@ -66,6 +66,8 @@ class Fleet:
             stdout=subprocess.PIPE,
             start_new_session=True,  # Ctrl-C is for the script, which then undoes its faults.
         )
+        # Each node that has exited unasked, with its exit status and the end of its log.
+        self.troubles: list[str] = []
         self._on_put = on_put
         self._ids = itertools.count()
         self._waiting: dict[int, Future[Any]] = {}
@@ -109,6 +111,8 @@ class Fleet:
         for line in map(json.loads, self._process.stdout or ()):
             if put := line.get("put"):
                 self._on_put(put["key"], put["etag"], put["at"] / 1e6)
+            elif "trouble" in line:
+                self.troubles.append(line["trouble"])
             elif "error" in line:
                 self._waiting.pop(line["id"]).set_exception(FleetError(line["error"]))
             else:

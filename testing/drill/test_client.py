@@ -1,5 +1,6 @@
 """Each fault that a script can ask for takes effect on real nodes, and ends."""
 
+import os
 import signal
 import subprocess
 import tempfile
@@ -63,6 +64,14 @@ class ClientTest(unittest.TestCase):
             self.puts.clear()
             time.sleep(3)
             return "beats/box-1" in self.puts
+
+    def test_a_box_that_exits_unasked_leaves_its_status_and_last_words(self) -> None:
+        """Even if its log is not UTF-8."""
+        with (self.out / "logs/box-1.log").open("ab") as log:
+            log.write(b"last words \xff\n")
+        os.kill(self.box.pids("agent")[0], signal.SIGKILL)
+        self.until(lambda: bool(self.fleet.troubles))
+        self.assertRegex(self.fleet.troubles[0], "(?s)^box box-1 exited 137 unasked.*last words")
 
     def test_signals_reach_the_part_that_they_name(self) -> None:
         """And closing ends whatever is left, frozen or not."""

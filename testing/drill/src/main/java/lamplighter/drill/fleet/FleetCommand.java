@@ -72,7 +72,7 @@ public final class FleetCommand implements Callable<Integer> {
                 store == null ? null : new InetSocketAddress(store.getHost(), store.getPort()),
                 secretKey,
                 new RecordDir(out.toAbsolutePath()),
-                _ -> {},
+                what -> print(Map.of("trouble", what)),
                 put -> print(Map.of("put", put)))) {
             if (boxMib > 0) {
                 var held = new Scenario.Containers(out, List.of(), /* registry= */ false, null, boxMib, 0);

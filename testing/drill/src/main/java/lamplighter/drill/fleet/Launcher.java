@@ -1,5 +1,7 @@
 package lamplighter.drill.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -16,7 +18,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Starts {@code lamplighter} processes, and ends every one of them and their descendants when closed, or on Ctrl-C. */
 final class Launcher implements AutoCloseable {
-    private static final int LOG_LINES_SHOWN = 8;
+    private static final int LOG_LINES_SHOWN = 40;
     private static final int COMMAND_MINUTES = 20;
 
     private final Path logs;
@@ -90,7 +92,8 @@ final class Launcher implements AutoCloseable {
     /** A failure that quotes the end of a log. */
     DrillFailure failure(String what, String log) {
         try {
-            List<String> lines = Files.readAllLines(logFile(log));
+            // An app's output need not be UTF-8.
+            List<String> lines = new String(Files.readAllBytes(logFile(log)), UTF_8).lines().toList();
             List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
             return new DrillFailure(what + "; " + logFile(log) + " ends:\n  " + String.join("\n  ", last));
         } catch (IOException e) {

@@ -114,7 +114,9 @@ public final class Machine {
         Process started = current();
         long deadline = Time.now() + LONGEST_START;
         while (!answers.getAsBoolean()) {
-            if (!started.isAlive() || Time.now() > deadline) {
+            if (!started.isAlive()) {
+                throw exited(started, "as it started");
+            } else if (Time.now() > deadline) {
                 throw launcher.failure(role + " " + name() + " did not start", name());
             }
             Time.sleep(25 * Time.MILLISECOND);
@@ -122,9 +124,14 @@ public final class Machine {
         meantToRun = started;
         var _ = started.onExit().thenRun(() -> {
             if (started.equals(meantToRun) && !launcher.isClosed()) {
-                trouble.accept(role + " " + name() + " exited " + started.exitValue() + " unasked");
+                trouble.accept(String.valueOf(exited(started, "unasked").getMessage()));
             }
         });
+    }
+
+    /** It quotes the log, which may be gone by the time that anybody reads the report. */
+    private DrillFailure exited(Process ended, String how) {
+        return launcher.failure("%s %s exited %d %s".formatted(role, name(), ended.exitValue(), how), name());
     }
 
     /** A fault that hits nothing must not be recorded as if it had. */
