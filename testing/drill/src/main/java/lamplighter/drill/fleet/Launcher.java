@@ -93,7 +93,8 @@ final class Launcher implements AutoCloseable {
     DrillFailure failure(String what, String log) {
         try {
             // An app's output need not be UTF-8.
-            List<String> lines = new String(Files.readAllBytes(logFile(log)), UTF_8).lines().toList();
+            List<String> lines =
+                    new String(Files.readAllBytes(logFile(log)), UTF_8).lines().toList();
             List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
             return new DrillFailure(what + "; " + logFile(log) + " ends:\n  " + String.join("\n  ", last));
         } catch (IOException e) {
