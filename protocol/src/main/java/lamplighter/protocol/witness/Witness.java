@@ -40,6 +40,7 @@ public final class Witness {
     private final BiConsumer<Member, ToBox> tell;
     private final Consumer<ToBox> tellWardens;
     private final WriteCheck writes;
+    private final LostPools lostPools;
     private final Map<String, WitnessedBox> boxes = new HashMap<>();
     /** They have run out, and wait for a sign that a seal could land. */
     private final Set<Promise> overdue = new LinkedHashSet<>();
@@ -60,6 +61,7 @@ public final class Witness {
         this.tell = tell;
         this.tellWardens = tellWardens;
         writes = new WriteCheck(context, tell);
+        lostPools = new LostPools(context);
     }
 
     /** It answers nobody until the disk has opened. */
@@ -132,10 +134,20 @@ public final class Witness {
         }
     }
 
+    private void countTheSilent(String pool) {
+        if (!lostPools.isLost(pool)) {
+            List<WitnessedBox> all = boxes.values().stream()
+                    .filter(box -> box.pool.equals(pool) && !box.promises.isEmpty())
+                    .toList();
+            lostPools.note(pool, all.stream().filter(WitnessedBox::isSilent).count(), all.size());
+        }
+    }
+
     /** One incarnation that has asked for vouches. */
     private final class WitnessedBox {
         final String name;
         final String incarnation;
+        final String pool;
         final Map<Long, Promise> promises = new HashMap<>();
         long lastSerial;
         boolean left;
@@ -143,6 +155,7 @@ public final class Witness {
         WitnessedBox(Member member) {
             name = member.box();
             incarnation = member.incarnation();
+            pool = member.profile().pool();
         }
 
         void tell(ToBox.Withdrawal withdrawal, long silentSince, int times) {
@@ -150,6 +163,10 @@ public final class Witness {
                 tellWardens.accept(withdrawal);
                 context.after(RETELL, () -> tell(withdrawal, silentSince, times - 1));
             }
+        }
+
+        boolean isSilent() {
+            return promises.values().stream().anyMatch(promise -> promise.reported);
         }
 
         void forgetIfDone() {
@@ -192,13 +209,15 @@ public final class Witness {
             timer.cancel();
             overdue.remove(this);
             boolean isOpen = !box.left && serial == box.lastSerial; // Otherwise a live box has closed the term.
-            LocalTick ends = made.plus(lease);
+            Duration patience = isOpen ? lostPools.patience(box.pool, lease) : lease;
+            LocalTick ends = made.plus(patience);
             LocalTick checked = ends.minus(WriteCheck.lead(lease));
-            if (!context.elapsed(made, lease.dividedBy(2))) {
-                reviewAt(made.plus(lease.dividedBy(2)));
+            if (!context.elapsed(made, patience.dividedBy(2))) {
+                reviewAt(made.plus(patience.dividedBy(2)));
                 return;
             } else if (isOpen && !reported) {
                 reported = true;
+                countTheSilent(box.pool);
                 tellWardens.accept(new ToBox.Silent(box.name));
             }
             if (context.now().isBefore(checked)) {

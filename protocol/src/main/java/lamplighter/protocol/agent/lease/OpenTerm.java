@@ -25,8 +25,10 @@ final class OpenTerm {
     /** Counted in requests and not by the clock, so that a box does not blame its witnesses for its own stall. */
     private final Duration[] unanswered;
 
+    private final boolean[] awaited;
     private final Duration limit;
 
+    private boolean tooShortForItsBox;
     private Lineup lineup;
     private List<String> seated;
     /** Those that are seated, and have saved the lineup, while it differs from who is seated. */
@@ -39,6 +41,7 @@ final class OpenTerm {
         limit = Spans.times(id.lease(), SHARE_OF_LEASE_TO_GIVE_UP);
         answered = new LocalTick[id.edges().size()];
         unanswered = new Duration[answered.length];
+        awaited = new boolean[answered.length];
         Arrays.fill(answered, LocalTick.LONG_AGO);
         Arrays.setAll(unanswered, i -> seated.get(i).equals(WitnessTerm.VACANT) ? limit : Duration.ZERO);
     }
@@ -74,8 +77,13 @@ final class OpenTerm {
         return !seated.equals(lineup.edges());
     }
 
-    void asked(Duration period) {
-        Arrays.setAll(unanswered, i -> unanswered[i].plus(period));
+    void asked() {
+        Arrays.fill(awaited, true);
+    }
+
+    /** A request counts against a witness only once it has had a whole period to answer. */
+    void waited(Duration period) {
+        Arrays.setAll(unanswered, i -> awaited[i] ? unanswered[i].plus(period) : unanswered[i]);
     }
 
     /**
@@ -89,6 +97,7 @@ final class OpenTerm {
         }
         answered[i] = answered[i].orLater(requested);
         unanswered[i] = Duration.ZERO;
+        awaited[i] = false;
         if (!isChanging() || savedLineup != lineup.version()) {
             return;
         }
@@ -104,6 +113,7 @@ final class OpenTerm {
                 if (!next.get(seat).equals(seated.get(seat))) {
                     answered[seat] = LocalTick.LONG_AGO;
                     unanswered[seat] = Duration.ZERO;
+                    awaited[seat] = false;
                 }
             }
             seated = next;
@@ -145,9 +155,14 @@ final class OpenTerm {
                 .toList();
     }
 
-    /** Whether its lease has turned out too short, or it could not serve on the witnesses that the next term keeps. */
+    /** The box itself has stalled, and a lease of that length would leave room for it. */
+    void boxNeeds(Duration lease) {
+        tooShortForItsBox |= id.lease().compareTo(lease) < 0;
+    }
+
+    /** Whether the box's next stall may outlast its lease, or the box could not serve on the witnesses that the next term keeps. */
     boolean isOutdatedBy(OpenTerm next) {
-        return id.leaseMillis() < next.id.leaseMillis()
+        return (tooShortForItsBox && id.leaseMillis() < next.id.leaseMillis())
                 || (!equals(next)
                         && witnesses().stream().filter(next.seated::contains).count() < id.toServe());
     }

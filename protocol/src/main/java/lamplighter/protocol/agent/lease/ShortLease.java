@@ -35,7 +35,7 @@ public final class ShortLease {
         return Spans.max(setting, Spans.max(needed, outlasting(Duration.ZERO)));
     }
 
-    private Duration outlasting(Duration delay) {
+    static Duration outlasting(Duration delay) {
         Duration span = Lease.STOP_MARGIN.plus(Lease.FREEZE_LEAD).plus(delay.multipliedBy(HEADROOM));
         long millis = span.toMillis() * REQUESTS_PER_LEASE / (REQUESTS_PER_LEASE - 1);
         return Duration.ofMillis(Math.ceilDiv(millis, STEP_MILLIS) * STEP_MILLIS);

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * A term is vouched for before any beat names it, so a change of witnesses costs one beat and no pause. It binds from
  * when that beat is sent, because the beat may land unseen (rule 7).
+ *
+ * <p>An edge that stalls does so for every box, so only a box that would otherwise stop beats out of turn, and only once (rule 27). What
+ * else follows from the stall, such as a longer lease or the next term, waits for a beat that is due anyway.
  */
 public final class Vouching {
     /** What vouching needs from its incarnation. */
@@ -74,6 +77,11 @@ public final class Vouching {
     private boolean standsDown;
     private long counter;
     private boolean ticking;
+    private Duration period = LONGEST_PERIOD;
+    private long newestAnswered;
+    /** Whether its witnesses have failed it, and no beat has named others yet. */
+    private boolean forsaken;
+
     private LocalTick ticked = LocalTick.LONG_AGO;
 
     private @Nullable OpenTerm candidate;
@@ -186,6 +194,7 @@ public final class Vouching {
         unsettled = null;
         unsettledRide = null;
         beating = false;
+        forsaken &= acknowledged == null;
         lossHasLasted = chosen != null && chosen.hasLostAWitness();
         awaitingBeat.forEach(edge -> host.send(edge, new ToEdge.BeatLanded()));
         awaitingBeat.clear();
@@ -234,12 +243,18 @@ public final class Vouching {
         if (request == null) {
             return;
         }
+        chooser.vouched(edge);
+        Duration delay = context.now().since(request.due());
+        if (newestAnswered < vouch.serial()) { // If even the first answer is late, no one edge is to blame.
+            newestAnswered = vouch.serial();
+            open().forEach(term -> term.boxNeeds(ShortLease.outlasting(delay)));
+        }
         for (OpenTerm term : open()) {
             if (term.id.number() == vouch.term()) {
                 LocalTick before = term.quorumUntil();
                 term.vouched(edge, request.sent(), vouch.lineup(), this::answers);
                 if (term.equals(chosen) && before.isBefore(term.quorumUntil())) {
-                    shortLease.observe(context.now().since(request.due()), context.now());
+                    shortLease.observe(delay, context.now());
                 }
             }
         }
@@ -272,20 +287,28 @@ public final class Vouching {
     /** While the acknowledged term holds, its successor waits for the next beat: a lost edge then costs no request. */
     private void beatIfUrgent() {
         boolean canName = chosen != null && !chosen.quorumUntil().isBefore(host.promised());
-        boolean outdated = canName && chosen != null && acknowledged != null && acknowledged.isOutdatedBy(chosen);
-        if (!beating && (outdated || (stillGood() == null && (acknowledgedRide != null || canName)))) {
+        boolean urgent;
+        if (!settings.witness()) {
+            urgent = acknowledgedRide != null;
+        } else if (acknowledged == null) {
+            urgent = canName && !forsaken;
+        } else {
+            urgent = !acknowledged.hasQuorum() || (canName && chosen != null && acknowledged.isOutdatedBy(chosen));
+        }
+        if (urgent && !beating) {
             host.beatSoon();
         }
     }
 
     private void tick(LocalTick due) {
         ticked = context.now();
+        open().forEach(term -> term.waited(period));
         review();
         List<OpenTerm> open = open();
-        Duration period = open.stream()
+        period = open.stream()
                 .map(term -> term.id.lease().dividedBy(ShortLease.REQUESTS_PER_LEASE))
                 .reduce(LONGEST_PERIOD, Spans::min);
-        open.forEach(term -> term.asked(period));
+        open.forEach(OpenTerm::asked);
         ask(open, due);
         host.vouched();
         beatIfUrgent();
@@ -327,7 +350,9 @@ public final class Vouching {
                     settings.witness()
                             ? "its witnesses stopped vouching: " + String.join(", ", chosen.lost())
                             : "witnessed leases are off");
+            chooser.await(chosen.witnesses());
             chosen = null;
+            forsaken = settings.witness();
             host.quorumLost();
         }
         if (candidate != null || !settings.witness()) {

@@ -25,6 +25,7 @@ final class WitnessChooser {
     private final Context context;
     private final BiPredicate<String, LocalTick> hasCalledSince;
     private final Map<String, LocalTick> avoided = new HashMap<>();
+    private Set<String> awaited = new HashSet<>();
 
     WitnessChooser(Context context, BiPredicate<String, LocalTick> hasCalledSince) {
         this.context = context;
@@ -34,6 +35,17 @@ final class WitnessChooser {
     /** For a while, and until it is heard again, since a link may outlast its edge. */
     void avoid(String edge) {
         avoided.put(edge, context.now());
+    }
+
+    /** The box has lost its quorum of these. They may only have stalled, so each is taken back once, as soon as it vouches. */
+    void await(List<String> edges) {
+        awaited = new HashSet<>(edges);
+    }
+
+    void vouched(String edge) {
+        if (avoided.containsKey(edge) && awaited.remove(edge)) {
+            avoided.remove(edge);
+        }
     }
 
     /** @param present the witnesses that it has, which stay unless another edge adds a pool */
