@@ -52,9 +52,9 @@ final class Caller {
         this.clock = clock;
 
         address = config.address();
-        copies = new Copies(loop);
         transfers = new Transfers(loop);
         connections = new Connections(loop, config, InetAddress::getAllByName, buffers);
+        copies = new Copies(loop, connections::isStoreSlow);
         renewed = new RenewedCredentials(config.api()::credentials, clock);
         credentials = new Lookup<>(loop, CREDENTIALS_FRESH, renewed::resolve);
         // On a timer, since a guard makes no call for weeks and then needs its one call to work.

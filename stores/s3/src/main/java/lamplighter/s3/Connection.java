@@ -12,10 +12,12 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ProgressivePromise;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,6 +54,21 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         this.channel = channel;
         this.address = address;
         this.whenIdle = whenIdle;
+    }
+
+    /** The handshake goes on if its call ends first, since the store may have done its part, and the next copy would need another. */
+    void sendAfter(Future<Channel> handshake, FullHttpRequest request, Promise<Reply> reply) {
+        call = reply;
+        var _ = handshake.addListener(_ -> {
+            if (handshake.isSuccess() && reply.isDone()) {
+                call = null;
+                whenIdle.accept(this);
+            } else if (handshake.isSuccess()) {
+                send(request.retainedDuplicate(), reply);
+            } else if (!(handshake.cause() instanceof ClosedChannelException)) {
+                fail(handshake.cause());
+            }
+        });
     }
 
     /** Headers and body leave in one flush: MinIO locks a key for as long as its writer is stuck between them. */

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * the store has a better address than its own ({@link AddressHealth}).
  *
  * <p>While {@link Handshakes} allows no new connection, calls wait in order for that or for an idle one, until their own timeout.
- * An urgent call never waits, and a busy node keeps a connection for it.
+ * An urgent call goes first, and a busy node keeps a connection for it.
  */
 final class Connections {
     /** The largest reply, well above a listing of 1,000 keys and any object of ours. */
@@ -66,7 +66,7 @@ final class Connections {
 
     private record Idle(Connection connection, long sinceNanos) {}
 
-    private record Call(InetAddress[] addresses, FullHttpRequest request, Promise<Reply> reply) {}
+    private record Call(InetAddress[] addresses, FullHttpRequest request, boolean urgent, Promise<Reply> reply) {}
 
     private final EventLoop loop;
     private final Address address;
@@ -98,6 +98,11 @@ final class Connections {
                 .option(ChannelOption.ALLOCATOR, buffers);
     }
 
+    /** See {@link Handshakes#isStoreSlow}. */
+    boolean isStoreSlow() {
+        return handshakes.isStoreSlow();
+    }
+
     /** How many calls wait for a connection. */
     int callsWaiting() {
         return waiting.size();
@@ -108,12 +113,13 @@ final class Connections {
         var _ = found.addListener(_ -> {
             if (found.isSuccess()) {
                 unanswered++;
-                if (!urgent) {
-                    waiting.put(reply, new Call(found.getNow(), request, reply));
-                    sendWaiting();
-                } else if (!sendOnIdle(health.bestFirst(found.getNow()), request, reply)) {
-                    connect(health.bestFirst(found.getNow()), request, reply);
+                var call = new Call(found.getNow(), request, urgent, reply);
+                if (urgent) {
+                    waiting.putFirst(reply, call);
+                } else {
+                    waiting.putLast(reply, call);
                 }
+                sendWaiting();
                 var _ = reply.addListener(_ -> {
                     unanswered--;
                     waiting.remove(reply);
@@ -130,7 +136,7 @@ final class Connections {
     /** A server's fault ends its connection, and a beat's last copy has no time for a handshake. So that is made meanwhile. */
     private void replace(InetAddress choice) {
         if (replacing
-                || handshakes.nanosUntilTurn() > 0
+                || handshakes.nanosUntilTurn(false) > 0
                 || idle.stream()
                         .anyMatch(each -> health.isAsGood(each.connection().address(), choice))) {
             return;
@@ -161,12 +167,12 @@ final class Connections {
         while (!waiting.isEmpty()) {
             Call next = waiting.pollFirstEntry().getValue();
             List<InetAddress> choices = health.bestFirst(next.addresses());
-            int keptIdle = tls != null && unanswered - waiting.size() > BUSY ? 1 : 0;
+            int keptIdle = tls != null && !next.urgent() && unanswered - waiting.size() > BUSY ? 1 : 0;
             if (next.reply().isDone()
                     || (idle.size() > keptIdle && sendOnIdle(choices, next.request(), next.reply()))) {
                 continue;
             }
-            long untilTurn = handshakes.nanosUntilTurn();
+            long untilTurn = handshakes.nanosUntilTurn(next.urgent());
             if (untilTurn > 0) {
                 waiting.putFirst(next.reply(), next);
                 if (nextTurn != null) {
@@ -226,20 +232,22 @@ final class Connections {
     private void sendFirst(Channel channel, FullHttpRequest request, Promise<Reply> reply, Runnable again) {
         Connection connection = channel.pipeline().get(Connection.class);
         SslHandler handshaker = channel.pipeline().get(SslHandler.class);
-        connection.send(request.retainedDuplicate(), reply);
-        if (tls != null) {
-            var _ = handshaker.handshakeFuture().addListener(_ -> {
-                if (tls.deservesAnotherTry(handshaker) && !reply.isDone()) {
-                    connection.abandon();
-                    again.run();
-                }
-            });
+        if (tls == null) {
+            connection.send(request.retainedDuplicate(), reply);
+            return;
         }
+        var _ = handshaker.handshakeFuture().addListener(_ -> {
+            if (tls.deservesAnotherTry(handshaker) && !reply.isDone()) {
+                connection.abandon();
+                again.run();
+            }
+        });
+        connection.sendAfter(handshaker.handshakeFuture(), request, reply);
     }
 
     /**
      * As soon as a call stalls, its address is marked down, and the connections that have not answered since it was sent are
-     * closed. A gateway may have dropped them all, and the call's next copy must not take one.
+     * closed. A gateway may have dropped them all, and the call's next copy must not take one. A store that is only slow keeps them.
      */
     private void judge(InetAddress used, Future<Reply> call) {
         long sentNanos = System.nanoTime();
@@ -248,7 +256,7 @@ final class Connections {
         var _ = stalled.addListener(_ -> {
             if (stalled.isSuccess()) {
                 health.failed(used);
-                closeIdle(each -> each.sinceNanos() - sentNanos < 0);
+                closeIdle(each -> each.sinceNanos() - sentNanos < 0 && !isStoreSlow());
             }
         });
         var _ = call.addListener(_ -> {

@@ -9,12 +9,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the connections that a silent store costs. A stalled call is sent again and again, and if every copy hung until
  * its timeout, 3,000 boxes would want 45,000 connections of the store or of a gateway before it. So a new copy ends the one
  * before it, once that has had the round trips to connect, shake hands and call. The first is kept, since it has the best
- * chance with a store that is only slow.
+ * chance with a store that is only slow. All are kept if it is known to be, since ending one costs it another handshake.
  */
 final class Copies {
     /** Calls that come closer together than this are no resends. */
@@ -28,11 +29,13 @@ final class Copies {
     private final Map<String, Deque<Sent>> unanswered = new HashMap<>();
 
     private final EventExecutor loop;
+    private final BooleanSupplier isStoreSlow;
 
     /** Only distance slows even the quickest reply. */
     private long quickestNanos = STALLED.toNanos();
 
-    Copies(EventExecutor loop) {
+    Copies(EventExecutor loop, BooleanSupplier isStoreSlow) {
+        this.isStoreSlow = isStoreSlow;
         this.loop = loop;
     }
 
@@ -51,7 +54,7 @@ final class Copies {
                 unanswered.remove(subject);
             }
         });
-        if (previous != null && sent.nanos() - previous.nanos() > STALLED.toNanos()) {
+        if (previous != null && sent.nanos() - previous.nanos() > STALLED.toNanos() && !isStoreSlow.getAsBoolean()) {
             var _ = loop.schedule(
                     () -> previous.reply().tryFailure(new TimeoutException("no reply before the call was sent again")),
                     previous.nanos() + ROUND_TRIPS * quickestNanos - sent.nanos(),

@@ -158,7 +158,7 @@ public final class HttpBucket implements Bucket {
         });
     }
 
-    /** From now on, no call for that key, under whatever prefix, waits for a connection. */
+    /** From now on, a call for that key, under whatever prefix, waits behind no other for a connection. */
     public void favour(String key) {
         caller.favour(key);
     }

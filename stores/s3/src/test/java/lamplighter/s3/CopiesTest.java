@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class CopiesTest {
     private final EmbeddedChannel time = new EmbeddedChannel();
-    private final Copies copies = new Copies(time.eventLoop());
+    private boolean isStoreSlow;
+    private final Copies copies = new Copies(time.eventLoop(), () -> isStoreSlow);
 
     @Test
     void aCopyToADistantStoreHasTimeToConnectThoughAnotherFollows() {
@@ -25,6 +26,12 @@ class CopiesTest {
     @Test
     void oneToANearStoreEndsAtOnce() {
         assertThat(secondOfThree(20).cause()).hasMessageContaining("sent again");
+    }
+
+    @Test
+    void oneToAStoreThatIsSlowWithHandshakesKeepsItsConnection() {
+        isStoreSlow = true;
+        assertThat(secondOfThree(20).isDone()).isFalse();
     }
 
     private Promise<Reply> secondOfThree(int roundTripMillis) {

@@ -2,8 +2,16 @@ package lamplighter.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.Promise;
+import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ServerSocketFactory;
@@ -45,6 +54,10 @@ class TlsTest {
     }
 
     private static ServerSocketFactory sockets(Path dir, String key) throws Exception {
+        return context(dir, key).getServerSocketFactory();
+    }
+
+    private static SSLContext context(Path dir, String key) throws Exception {
         Path store = dir.resolve("keys.p12");
         List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
         keytool.addAll(List.of(
@@ -63,7 +76,7 @@ class TlsTest {
         managers.init(keys, "password".toCharArray());
         var tls = SSLContext.getInstance("TLS");
         tls.init(managers.getKeyManagers(), null, null);
-        return tls.getServerSocketFactory();
+        return tls;
     }
 
     @AfterAll
@@ -186,6 +199,33 @@ class TlsTest {
         assertThat(waiting.getFirst()).isPositive().isEqualTo(waiting.getLast());
         assertThat(results).allMatch(result -> result.join() instanceof DeleteResult.Deleted);
         assertThat(server.connections.size() - before).isLessThan(200);
+    }
+
+    @Test
+    @Timeout(60)
+    void aHandshakeGoesOnThoughItsCallIsGivenUp(@TempDir Path dir) throws Exception {
+        SSLContext tls = context(dir, "EC -groupname secp256r1");
+        try (var slow = new ServerSocket(0, 16, InetAddress.getLoopbackAddress())) {
+            var endpoint = URI.create("https://localhost:" + slow.getLocalPort());
+            var connections = new Connections(
+                    Client.LOOP,
+                    Client.config(endpoint, Client.S3, dir.resolve("ca.pem"), null),
+                    _ -> new InetAddress[] {slow.getInetAddress()},
+                    HttpBucket.UNPOOLED);
+            Promise<Reply> reply = Client.LOOP.newPromise();
+            var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+            Client.LOOP.execute(() -> connections.send(request, true, reply));
+
+            try (Socket accepted = slow.accept()) {
+                var hello = new ByteArrayInputStream(accepted.getInputStream().readNBytes(1));
+                Client.LOOP
+                        .submit(() -> reply.tryFailure(new TimeoutException()))
+                        .sync();
+
+                var late = (SSLSocket) tls.getSocketFactory().createSocket(accepted, hello, true);
+                assertThatNoException().isThrownBy(late::startHandshake);
+            }
+        }
     }
 
     @Test
