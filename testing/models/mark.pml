@@ -3,7 +3,8 @@
  * record, a beat or a surviving edge has told. Nor does the heir's own heir, which hears from neither. No sound head is refused.
  *
  * A witness may also come back from its disk after the heir has opened the volume, and has saved on top of it. From then on neither that
- * heir nor the next serves a head that lacks the witness's save. The heir's own marks may come back to it too.
+ * heir nor the next serves a head that lacks the witness's save. The heir's own marks may come back to it too. The app may have moved on
+ * meanwhile, and the head then tells its next owner what the first heir found.
  *
  * testing/models/check sets the size:
  *   SAVES  the highest mark
@@ -70,6 +71,16 @@ init {
         }
         :: break
         od;
+        if
+        :: d_step {
+            printf("the app moves on\n");
+#ifdef WITHOUT_THE_LINEAGE
+            found = head;
+#endif
+            head++
+        }
+        :: true
+        fi;
         atomic {
             printf("the witness comes back\n");
             owed = max(owed, onDisk);
