@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Context;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * cold volume soon has the whole link, while an idle volume and an ordinary start fetch nothing more (journal/filling-a-volume.md).
  *
  * <p>Fewer are kept in flight whenever they come late, since then they are queueing for a link or a core that others need (rule 27).
+ * A fill also makes way for volumes that are starting, or that miss only now and then.
  */
 final class Prefetches {
     /** Fewer than a volume may download at once, so that a read which somebody waits for never queues behind these. */
@@ -52,9 +55,16 @@ final class Prefetches {
 
     private static final Duration PAUSE_AFTER_THROTTLE = Duration.ofSeconds(1);
 
+    /** About what a cold wake has left to do after a miss. */
+    private static final Duration WAY_MADE_FOR = Duration.ofMillis(300);
+
+    /** Not none, or a box with many such volumes would never fill one. */
+    private static final int AT_ONCE_WHILE_MAKING_WAY = 2;
+
     private final Context context;
     private final Predicate<ObjectId> isLacking;
     private final BooleanSupplier cacheHasRoom;
+    private final AtomicReference<LocalTick> lightMissAt;
     private final SequencedSet<ObjectId> ahead = new LinkedHashSet<>();
     private final SequencedSet<ObjectId> hot = new LinkedHashSet<>();
     private final SequencedSet<ObjectId> fill = new LinkedHashSet<>();
@@ -69,11 +79,20 @@ final class Prefetches {
 
     private int unplanned;
 
-    /** @param isLacking whether an object is neither cached nor on its way */
-    Prefetches(Context context, Predicate<ObjectId> isLacking, BooleanSupplier cacheHasRoom) {
+    /**
+     * @param isLacking whether an object is neither cached nor on its way
+     * @param lightMissAt shared by the box's volumes. Loading counts as such a miss.
+     */
+    Prefetches(
+            Context context,
+            Predicate<ObjectId> isLacking,
+            BooleanSupplier cacheHasRoom,
+            AtomicReference<LocalTick> lightMissAt) {
         this.context = context;
         this.isLacking = isLacking;
         this.cacheHasRoom = cacheHasRoom;
+        this.lightMissAt = lightMissAt;
+        lightMissAt.set(context.now());
     }
 
     void addHot(Collection<ObjectId> objects) {
@@ -90,7 +109,9 @@ final class Prefetches {
         misses = 1 + misses * Math.exp(-Spans.seconds(now.since(missedAt)) / Spans.seconds(MEMORY));
         missedAt = now;
         int earned = (int) Math.min(MOST_FOR_A_MISS, misses - FREE_MISSES);
-        if (earned > 0 && cacheHasRoom.getAsBoolean()) {
+        if (earned <= 0) {
+            lightMissAt.set(now);
+        } else if (cacheHasRoom.getAsBoolean()) {
             take(neighbours, fill, Math.min(MOST_IN_FILL, fill.size() + earned));
         }
     }
@@ -139,7 +160,10 @@ final class Prefetches {
             return inFlight < atOnce ? ahead : null;
         }
         if (!fill.isEmpty() && mayFill()) {
-            return inFlight >= atOnce ? null : hot.isEmpty() ? fill : hot;
+            boolean makesWay = !context.elapsed(Objects.requireNonNull(lightMissAt.get()), WAY_MADE_FOR);
+            return inFlight >= Math.min(atOnce, makesWay ? AT_ONCE_WHILE_MAKING_WAY : MOST_AT_ONCE)
+                    ? null
+                    : hot.isEmpty() ? fill : hot;
         }
         return !hot.isEmpty() && inFlight < hotAtOnce ? hot : null;
     }

@@ -43,7 +43,8 @@ final class VolumeObjects {
         this.source = source;
         this.shelf = shelf;
         this.failed = failed;
-        prefetches = new Prefetches(context, id -> !fetching.containsKey(id) && !shelf.has(id), shelf::hasRoom);
+        prefetches = new Prefetches(
+                context, id -> !fetching.containsKey(id) && !shelf.has(id), shelf::hasRoom, shelf.lightMissAt());
     }
 
     /** For when the view has become the opened volume. */

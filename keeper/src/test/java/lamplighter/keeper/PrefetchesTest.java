@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
@@ -25,9 +26,10 @@ class PrefetchesTest {
     private final Random random = new Random(1);
     private final Set<ObjectId> asked = new HashSet<>();
     private final Set<ObjectId> cached = new HashSet<>();
+    private final AtomicReference<LocalTick> lightMissAt = new AtomicReference<>();
     private int share = Integer.MAX_VALUE;
     private final Prefetches prefetches =
-            new Prefetches(context, id -> !asked.contains(id), () -> cached.size() < share);
+            new Prefetches(context, id -> !asked.contains(id), () -> cached.size() < share, lightMissAt);
     private List<ObjectId> volume = objects(10_000);
     private Duration latency = ofMillis(30);
     private Duration onTheLink = ofMillis(1);
@@ -104,6 +106,22 @@ class PrefetchesTest {
         }
 
         assertThat(asked.size() - before).isLessThanOrEqualTo(100);
+    }
+
+    @Test
+    void aFillMakesWayForANeighboursStartAndThenGoesOn() {
+        read(100, Duration.ZERO);
+
+        var neighbour = new Prefetches(context, _ -> true, () -> true, lightMissAt);
+        world.runFor(ofMillis(100));
+        for (int i = 0; i < 10; i++) {
+            neighbour.missed(List.<ObjectId>of().iterator());
+            assertThat(asked.size() - cached.size()).isBetween(1, 2);
+            world.runFor(ofMillis(50));
+        }
+
+        read(20, Duration.ZERO);
+        assertThat(asked.size() - cached.size()).isGreaterThan(10);
     }
 
     @Test

@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.VolumeId;
@@ -30,6 +32,7 @@ public final class DiskCache {
     private static final int BLOCK = 4096;
 
     final Disk disk = new Disk();
+    final AtomicReference<LocalTick> lightMissAt = new AtomicReference<>(LocalTick.LONG_AGO);
     private final Path folder;
     private final long mostBytes;
 

@@ -15,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Syscalls;
 import lamplighter.node.SystemCall;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.volume.ObjectId;
 import lamplighter.volume.StoredObject;
 import lamplighter.volume.tree.Piece;
@@ -53,6 +55,11 @@ public final class Shelf implements AutoCloseable {
     /** Whether it is worth fetching objects on a guess: they would be kept, and within the volume's share. */
     public boolean hasRoom() {
         return !isFailing && !cache.disk.isStalled() && cache.hasRoom(volume);
+    }
+
+    /** Shared by all volumes: when one that needs little from the bucket last missed the cache. */
+    public AtomicReference<LocalTick> lightMissAt() {
+        return cache.lightMissAt;
     }
 
     /** Fills pieces of that one object. False if it is missing or damaged, and then it is no longer cached. */
