@@ -75,13 +75,15 @@ final class Cores {
 
     /**
      * Orphans become able to start one by one, as their images and volumes come. So a start takes the more of a newcomer's places, the
-     * more it is worth beside that one. The busiest orphan then waits for no quiet ones, and they begin beside it only while it pauses.
+     * more it is worth beside that one. The busiest orphan then waits for no quiet ones, and they begin beside it only while it pauses,
+     * or while the neighbours take most of the core anyway.
      */
     int placesForOrphan(double worth, int wanted) {
         return places(
                 Urgency.ORPHAN,
                 wanted,
-                start -> Math.min(ORPHANS_PER_CORE, Math.sqrt(start.worth.getAsDouble() / worth)));
+                start -> Math.min(
+                        start.isOutweighed() ? 1 : ORPHANS_PER_CORE, Math.sqrt(start.worth.getAsDouble() / worth)));
     }
 
     private int places(Urgency urgency, int wanted, ToDoubleFunction<Start> share) {

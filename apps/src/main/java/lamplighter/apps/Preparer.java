@@ -290,10 +290,15 @@ public final class Preparer {
                 .orElse(null);
     }
 
-    /** An orphan's image waits for no less urgent one, since the guard gives it the right of way. */
+    /**
+     * An orphan's image waits for no less urgent one, since the guard gives it the right of way. A move's waits for the orphans' starts,
+     * since its app serves meanwhile.
+     */
     private boolean hasPlace(Lane lane, StartQueue turns) {
         String source = lane.source();
-        if (step != null) {
+        if (lane.urgency() == Urgency.PLANNED && turns.cores().startsAnOrphan()) {
+            return false;
+        } else if (step != null) {
             return turns.mayPrepare(source, fetching.count(source));
         }
         return turns.cores().mayFetch(source, (lane.urgency() == Urgency.ORPHAN ? forOrphans : fetching).count(source));

@@ -38,6 +38,7 @@ final class Start {
     private Duration running = Duration.ZERO;
     private Duration guessedWait = Duration.ZERO;
     private double wantedCores = 1;
+    private double usedCores = 1;
     private long peakBytes;
     private boolean held;
     private boolean lapsed;
@@ -95,6 +96,11 @@ final class Start {
         return wantedCores;
     }
 
+    /** Whether it has lately had only what its weight takes from busy neighbours. Another start would cost it little. */
+    boolean isOutweighed() {
+        return usedCores < wantedCores / 3;
+    }
+
     /** Read afresh, as the machine's free memory is, so that no growth counts both as taken and as still to come. */
     long peakBytes() {
         peakBytes = Math.max(peakBytes, run.usage().memoryBytes());
@@ -114,9 +120,9 @@ final class Start {
         if (runnable(usage).isZero()) {
             guessedWait = guessedWait.plus(Spans.times(passed, cores.crowding()));
         } else if (passed.isPositive()) {
-            double lately = Spans.seconds(runnable(usage).minus(runnable(before)))
-                    / Spans.seconds(Spans.max(passed, SAMPLE_GAP));
-            wantedCores += SAMPLE_WEIGHT * (lately - wantedCores);
+            double gap = Spans.seconds(Spans.max(passed, SAMPLE_GAP));
+            wantedCores += SAMPLE_WEIGHT * (Spans.seconds(runnable(usage).minus(runnable(before))) / gap - wantedCores);
+            usedCores += SAMPLE_WEIGHT * (Spans.seconds(usage.cpu().minus(before.cpu())) / gap - usedCores);
         }
         if (ownTime().compareTo(limit) >= 0) {
             overdue.run();

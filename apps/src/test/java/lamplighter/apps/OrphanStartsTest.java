@@ -91,6 +91,21 @@ class OrphanStartsTest {
     }
 
     @Test
+    void orOnceBusyNeighboursLeaveItOnlyItsWeight() {
+        TestApp shop = orphan("shop", 20_000, 20);
+        box.pass(0.2);
+        orphan("a", 2, 3);
+
+        for (int tenth = 0; tenth < 20; tenth++) {
+            shop.run().cpu -= 0.08;
+            shop.run().waited += 0.08;
+            box.pass(0.1);
+        }
+
+        assertThat(box.started()).containsExactly("shop", "a");
+    }
+
+    @Test
     void anOrphansImageIsFetchedWhileItWaitsForACore() {
         orphan("a", 600, 5);
         orphan("b", 600, 5);
@@ -139,6 +154,20 @@ class OrphanStartsTest {
         assertThat(box.fetched).isEmpty();
         box.pass(2);
         assertThat(box.fetched).containsExactly("image of blog");
+    }
+
+    @Test
+    void norDoesOneForAPlannedMove() {
+        orphan("shop", 1, 3);
+        box.pass(0.1);
+
+        Notice of = TestBox.notice(box.app("blog").app(), definition(1, "image", "absent"), 1);
+        box.apps.prepare(
+                new Notice(of.app(), of.from(), true, of.load(), of.state(), of.binding(), 1, false, false), _ -> {});
+        box.pass(2.5);
+        assertThat(box.fetched).isEmpty();
+        box.pass(3);
+        assertThat(box.fetched).containsExactly("blog");
     }
 
     @Test
