@@ -150,6 +150,7 @@ final class StandingHeirs {
                 earlier,
                 cpus,
                 (slot, heir) -> refusedAt.getOrDefault(slot, Map.of()).containsKey(heir.number()),
+                ready.keySet(),
                 awaitedFetches() < MOST_AWAITED);
         everDealt.putAll(dealt(true));
         tellHeirs(roster);

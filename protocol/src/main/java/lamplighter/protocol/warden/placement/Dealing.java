@@ -100,6 +100,8 @@ public final class Dealing {
      * @param earlier the same, as last dealt. A slot that is left out of it is dealt afresh.
      * @param cpus by member, for those that have said
      * @param refused whether a member has lately refused a slot
+     * @param ready the slots whose images some heir has. Any other avoids a box that is being filled, since it would wait there for base
+     *     layers, and for all the other owners' images. It may move there once it has an heir to fall back on.
      * @param evenOut whether one slot may leave an heir that has too much, as after a join
      */
     public SortedMap<Integer, Integer> deal(
@@ -107,8 +109,9 @@ public final class Dealing {
             Map<Integer, Integer> earlier,
             Map<Integer, HeirNote.Cpu> cpus,
             BiPredicate<Integer, Member> refused,
+            Set<Integer> ready,
             boolean evenOut) {
-        var deal = new Deal(awake, cpus, refused);
+        var deal = new Deal(awake, cpus, refused, ready);
         earlier.forEach((slot, heir) -> {
             if (awake.containsKey(slot) && allows(slot, heir)) {
                 deal.give(slot, requireNonNull(roster.member(heir)));
@@ -150,12 +153,18 @@ public final class Dealing {
         private final SortedMap<Integer, Cost> awake;
         private final Map<Integer, HeirNote.Cpu> cpus;
         private final BiPredicate<Integer, Member> refused;
+        private final Set<Integer> ready;
         private final Map<Integer, CpuPlan> plans = new HashMap<>();
 
         /** The share of their cores that the boxes which have said use. The others are taken to be like them. */
         private final double usual;
 
-        Deal(SortedMap<Integer, Cost> awake, Map<Integer, HeirNote.Cpu> cpus, BiPredicate<Integer, Member> refused) {
+        Deal(
+                SortedMap<Integer, Cost> awake,
+                Map<Integer, HeirNote.Cpu> cpus,
+                BiPredicate<Integer, Member> refused,
+                Set<Integer> ready) {
+            this.ready = ready;
             this.awake = awake;
             this.cpus = cpus;
             this.refused = refused;
@@ -184,7 +193,9 @@ public final class Dealing {
                             .map(heir -> prospect(slot, heir))
                             .min(Comparator.comparing((Prospect at) -> refused.test(slot, at.heir))
                                     .thenComparing(at -> !isPreferred(slot, at.heir))
-                                    .thenComparing(BEST_FIRST)
+                                    .thenComparingInt(Prospect::overload)
+                                    .thenComparing(at -> !ready.contains(slot) && filling.contains(at.heir.number()))
+                                    .thenComparingLong(Prospect::endMillis)
                                     .thenComparingLong(at -> ~Rendezvous.score(slot, Rendezvous.seed(at.heir))));
         }
 

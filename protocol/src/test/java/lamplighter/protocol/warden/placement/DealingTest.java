@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -32,9 +33,19 @@ class DealingTest {
     }
 
     @Test
+    void andOnlyOnceAnotherHeirHasItsImages() {
+        SortedMap<Integer, Cost> awake = quiet(20);
+        SortedMap<Integer, Integer> dealt = dealing.deal(awake, Map.of(), Map.of(), (_, _) -> false, Set.of(), true);
+        assertThat(dealt).hasSize(20).doesNotContainValue(7);
+
+        assertThat(settle(awake, dealt, Map.of())).containsValue(7);
+    }
+
+    @Test
     void aBusySlotGetsTheIdlestHeirToItselfAndAFullBoxGetsNothing() {
         SortedMap<Integer, Cost> awake = quiet(8);
-        SortedMap<Integer, Integer> dealt = dealing.deal(awake, Map.of(), Map.of(), (_, _) -> false, true);
+        SortedMap<Integer, Integer> dealt =
+                dealing.deal(awake, Map.of(), Map.of(), (_, _) -> false, awake.keySet(), true);
         awake.put(0, new Cost(50, 750, 0, 1, 1000));
 
         dealt = settle(awake, dealt, Map.of(1, cpu(900), 2, cpu(300), 4, cpu(100), 5, cpu(300), 7, cpu(300)));
@@ -66,9 +77,10 @@ class DealingTest {
             SortedMap<Integer, Cost> awake, SortedMap<Integer, Integer> earlier, Map<Integer, HeirNote.Cpu> cpus) {
         SortedMap<Integer, Integer> dealt = earlier;
         for (int beat = 0; beat < 30; beat++) {
-            dealt = dealing.deal(awake, dealt, cpus, (_, _) -> false, true);
+            dealt = dealing.deal(awake, dealt, cpus, (_, _) -> false, awake.keySet(), true);
         }
-        assertThat(dealing.deal(awake, dealt, cpus, (_, _) -> false, true)).isEqualTo(dealt);
+        assertThat(dealing.deal(awake, dealt, cpus, (_, _) -> false, awake.keySet(), true))
+                .isEqualTo(dealt);
         return dealt;
     }
 
@@ -77,7 +89,13 @@ class DealingTest {
     }
 
     private Collection<Integer> heirsOf(int slots) {
-        return dealing.deal(quiet(slots), Map.of(), Map.of(), (_, _) -> false, true)
+        return dealing.deal(
+                        quiet(slots),
+                        Map.of(),
+                        Map.of(),
+                        (_, _) -> false,
+                        quiet(slots).keySet(),
+                        true)
                 .values();
     }
 
