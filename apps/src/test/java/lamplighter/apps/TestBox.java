@@ -189,7 +189,7 @@ final class TestBox implements Machine, Tenure, Gate {
                         Resources.NONE,
                         0,
                         false,
-                        new Routed(1, 0, 0, Route.NO_PROOF, 0, 0, 0),
+                        new Routed(1, 0, 0, Route.NO_PROOF, 0, 0, 0, 0),
                         null,
                         null),
                 state,

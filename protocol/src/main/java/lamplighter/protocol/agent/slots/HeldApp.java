@@ -443,7 +443,8 @@ final class HeldApp implements AppTenure {
                         (int) age,
                         version,
                         holding.inquest().endedAt(app.id()),
-                        holding.inquest().provenVersion(app.id()));
+                        holding.inquest().provenVersion(app.id()),
+                        holding.inquest().handedOverAt(app.id()));
     }
 
     void admitted(Route route) {

@@ -60,6 +60,7 @@ final class Inquest {
     private final Map<AppId, Integer> endedAt = new ConcurrentHashMap<>();
 
     private final Map<AppId, Long> provenVersions = new ConcurrentHashMap<>();
+    private final Map<AppId, Integer> handedOverAt = new ConcurrentHashMap<>();
 
     /** When each app that was tried here became ready. */
     private final Map<AppId, LocalTick> beganAt = new HashMap<>();
@@ -95,16 +96,17 @@ final class Inquest {
      * @param run as the last owner stated it
      * @param othersAges of the runs in that owner's other slots
      */
-    void inherits(AppRef app, Routed run, List<Integer> othersAges, boolean isOrphan) {
+    void inherits(AppRef app, Routed run, List<Integer> othersAges, boolean isOrphan, boolean couldStartEarly) {
         endedAt.put(app.id(), isOrphan ? stored().chain().tellingAge(run.age(), othersAges) : run.endedAt());
-        // A death may be the first sign that something has set the app off, so only a handover passes this on.
-        if (!isOrphan && run.hasOutlived(run.version(), harmlessAfter(ownership.roster()))) {
+        handedOverAt.put(app.id(), isOrphan ? 0 : Math.max(run.age(), run.handedOverAt()));
+        // A death may be the first sign that something has set the app off. This box has outlived any early run since.
+        if ((!isOrphan || couldStartEarly) && run.hasOutlived(run.version(), harmlessAfter(ownership.roster()))) {
             provenVersions.put(app.id(), run.version());
         }
         if (isOrphan && run.endedAt() > 0) {
             ranAtBoth.add(app.id());
         }
-        if (isOrphan && stored().chain().showsNoPatternIn(run.age(), run.endedAt(), ownership.roster())) {
+        if (isOrphan && stored().chain().showsNoPatternIn(run.ages(), ownership.roster())) {
             travellers.put(app.id(), app.name());
             holding.proceed();
         }
@@ -123,6 +125,11 @@ final class Inquest {
     /** As {@link Routed#proven}. Any thread may ask. */
     long provenVersion(AppId app) {
         return provenVersions.getOrDefault(app, 0L);
+    }
+
+    /** As {@link Routed#handedOverAt}. Any thread may ask. */
+    int handedOverAt(AppId app) {
+        return handedOverAt.getOrDefault(app, 0);
     }
 
     /** A version that has run for this long does no harm while it waits for a claim. */

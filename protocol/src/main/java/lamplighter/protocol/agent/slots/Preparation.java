@@ -338,7 +338,7 @@ final class Preparation {
             if (reason == Want.FAILOVER) {
                 inheritance.awake.forEach(app -> inheritFault(holding, app));
             }
-            inheritance.awake.forEach(app -> wake(holding, app, inheritance.othersAges, reason));
+            inheritance.awake.forEach(app -> wake(holding, app, inheritance, reason));
             ownership.apps().endNotices(holding.slot(), true);
             return true;
         });
@@ -378,11 +378,16 @@ final class Preparation {
         });
     }
 
-    private void wake(Holding holding, AppLoad app, List<Integer> othersAges, Want reason) {
+    private void wake(Holding holding, AppLoad app, Inheritance inheritance, Want reason) {
         Routed routed = app.routed();
         AppRef ref = app.toPrepare().orElse(null);
         if (ref != null && routed != null && app.wasInUse()) {
-            holding.inquest().inherits(ref, routed, othersAges, reason == Want.FAILOVER);
+            Attempt attempt = inheritance.attempts.get(ref);
+            boolean couldStartEarly = attempt != null
+                    && attempt.prepared().isPresent()
+                    && !attempt.notice.planned()
+                    && !attempt.notice.isRisky();
+            holding.inquest().inherits(ref, routed, inheritance.othersAges, reason == Want.FAILOVER, couldStartEarly);
             AppTenure tenure = holding.admit(routed.toward(ref, holding.binding()));
             if (tenure != null) {
                 ownership.apps().wake(tenure, reason, app.perMinute());
@@ -478,13 +483,7 @@ final class Preparation {
                 || roster.isOpenToAll(fetch.binding().slot())
                 || fetch.binding()
                         .suspicion()
-                        .wouldConcern(
-                                fetch.app().id(),
-                                routed.age(),
-                                routed.endedAt(),
-                                fetch.inheritance().from,
-                                roster,
-                                now);
+                        .wouldConcern(fetch.app().id(), routed.ages(), fetch.inheritance().from, roster, now);
     }
 
     private void inSpareTurn(Consumer<Job> work) {

@@ -62,6 +62,14 @@ public record DeathChain(@JsonValue List<Death> deaths) {
         }
     }
 
+    /**
+     * For how many seconds an app had been ready at the last death, and at the one before.
+     *
+     * @param before 0 if that is not known
+     * @param between for how long it had run on a box that handed it over between the two, or 0
+     */
+    public record Ages(int last, int before, int between) {}
+
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public DeathChain {
         deaths = List.copyOf(deaths);
@@ -121,14 +129,21 @@ public record DeathChain(@JsonValue List<Death> deaths) {
 
     /**
      * Any two deaths in a small fleet share some apps. They speak against one only if it had run about as long at both, or the second
-     * came promptly. An early run may be a lease older than its age says.
-     *
-     * @param age how many seconds it had been ready at the last death
-     * @param ageBefore the same at the death before, or 0 if that is not known
+     * came promptly. An early run may be a lease older than its age says. A run is young for another reason if the app had lived on a
+     * sound box in between.
      */
-    public boolean showsNoPatternIn(int age, int ageBefore, Roster roster) {
+    public boolean showsNoPatternIn(Ages ages, Roster roster) {
+        int age = ages.last();
         long alike = Math.max(roster.timings().lease().toSeconds(), age / 10);
-        return deaths.size() == 2 && ageBefore > 0 && age > PROMPTLY && Math.abs(age - ageBefore) > alike;
+        return deaths.size() == 2
+                && ages.before() > 0
+                && !isPrompt(Math.max(age, ages.between()))
+                && Math.abs(age - ages.before()) > alike;
+    }
+
+    /** Of an app that had been ready for so many seconds when its box died. */
+    public static boolean isPrompt(int age) {
+        return age <= PROMPTLY;
     }
 
     /**

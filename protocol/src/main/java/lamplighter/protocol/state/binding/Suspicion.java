@@ -167,16 +167,16 @@ public record Suspicion(
     /**
      * Whether the app is held back, or would be a suspect if that owner were sealed now for its silence.
      *
-     * @param age and {@code ageBefore} as for {@link DeathChain#showsNoPatternIn}
+     * @param ages as that owner's beat has them
      */
-    public boolean wouldConcern(AppId app, int age, int ageBefore, Owner owner, Roster roster, StoreTime now) {
+    public boolean wouldConcern(AppId app, DeathChain.Ages ages, Owner owner, Roster roster, StoreTime now) {
         Departure gone = requireNonNullElse(
                 roster.departure(owner.incarnation()),
                 new Departure(owner.number(), owner.box(), owner.incarnation(), 0, now, Departure.SILENT, true, null));
         DeathChain longer = chain.reviewed(roster).then(gone);
         return heldBack.containsKey(app)
                 || isOpen(roster, now)
-                || (longer.isBeyondChance(roster) && !longer.showsNoPatternIn(age, ageBefore, roster));
+                || (longer.isBeyondChance(roster) && !longer.showsNoPatternIn(ages, roster));
     }
 
     public boolean concerns(AppId app) {

@@ -17,6 +17,7 @@ import lamplighter.simulator.fleet.Observer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seven boxes have 40 containers, which have been running for a minute and a half. The shop's box dies again and again. */
 class FellowTravellersTest extends ImageIncident {
@@ -51,6 +52,20 @@ class FellowTravellersTest extends ImageIncident {
         assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
+    @Test
+    void norIsASecondDeathPromptBecauseTheAppHasJustBeenMoved() {
+        openAndRun();
+        killOwner();
+        runFor(30);
+        complete(fleet.operator().moveApp(SHOP, null));
+        runFor(3);
+        startedEarly.clear();
+
+        killOwner();
+
+        assertThat(startedEarly).contains(SHOP);
+    }
+
     /** As in a drill: all apps began half a minute ago, and a box dies each time that the shop is as old again. */
     @Test
     void norDoDeathsAtASteadyPaceInANewFleet() {
@@ -64,14 +79,15 @@ class FellowTravellersTest extends ImageIncident {
         assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
-    /** The first one's turn would outlast the wait, so both would be on trial at the next death anyway. */
-    @Test
-    void suspectsThatTurnsCannotPartWaitForNone() {
+    /** Each turn would last for as long as they ran before. The claim of one comes a moment after the other's. */
+    @ParameterizedTest
+    @ValueSource(ints = {26, 40})
+    void suspectsOfASlowHarmShareTheirFirstTurn(int age) {
         openWithImages(3, 9, 9, Settings.DEFAULT.withRebalance(false));
-        runFor(10);
+        runFor(Math.max(0, age - 30));
         List<BoxMachine> others = allBut(owner());
         killOwner();
-        runFor(40);
+        runFor(age);
 
         BoxMachine second =
                 others.stream().max(comparingInt(box -> runsOn(box).size())).orElseThrow();

@@ -5,16 +5,20 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import lamplighter.apps.RunTenure;
+import lamplighter.protocol.agent.slots.Notice;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.BoxSize;
+import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.SimulatedFleet;
 import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,29 @@ class StandingHeirsTest extends ImageIncident {
         assertThat(runsOn(empty)).hasSizeGreaterThanOrEqualTo(16);
         assertThat(failures).isEmpty();
         assertThat(longestWait).isLessThan(2);
+    }
+
+    @Test
+    void anOrphanThatHasJustFailedOverStartsEarlyAgainAmidOtherDeaths() {
+        openWithImages(9, APPS, APPS, Settings.DEFAULT.withRebalance(false));
+        allBut(owner()).getFirst().powerOff();
+        runFor(30);
+        BoxMachine first = owner();
+        first.powerOff();
+        runUntilShopLeaves(first);
+        runFor(6);
+        var startedEarly = new ArrayList<String>();
+        fleet.watch(new Observer() {
+            @Override
+            public void startedEarly(Agent agent, Notice notice) {
+                startedEarly.add(notice.app().name());
+            }
+        });
+
+        owner().powerOff();
+        runFor(6);
+
+        assertThat(startedEarly).contains(SHOP);
     }
 
     @Test
