@@ -25,6 +25,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Starting orphans while the lease runs out](early-runs.md)
 - [Why the container fleet's heirs stood still](kernel-locks.md)
 - [A fleet that loses a box every 15 s](many-deaths.md)
+- [What an heir does with its orphans](starts-on-an-heir.md)
 - [An independent test of early runs](early-runs-tested.md)
 - [An independent test of apps' output, usage and the access log](testing-output-and-usage.md)
 - [Claims that come late](late-claims.md)

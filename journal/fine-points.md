@@ -157,6 +157,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 | The heir is short of memory | The run is killed first. No other app sleeps for it. |
 
 - Nothing starts early while a first heir is awaited, since that may have died of one of the slot's apps.
+- An app that was being moved starts early on its taker, unless its box was handing over all its slots.
 
 ### Images
 

@@ -95,6 +95,8 @@ The chain stays in the binding, and a third death makes it one.
 The fifth row is the price, and has the very history of the drill. Four such deaths in a row still hold an innocent app back.
 The drill's four seeds that had failed (333308230, 844507620, 336828943 and 294865731) were run once each: no app was held back or waited for a turn, and every orphan came back.
 
+[Three more rules](bugs/innocent-app-waits-or-is-held-back.md) spare the apps of a new fleet, moved apps, and suspects of a slow harm.
+
 ### Two ways in which a traveller escaped
 
 An independent review found that this rule let a harmful app take every box. A chain that ends wrongly is not merely begun again: its deaths then count as other boxes', and explain the next ones as chance.

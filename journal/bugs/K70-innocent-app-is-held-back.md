@@ -13,6 +13,7 @@
 | N17 | The box died before the app was ready. | `aSuspectWhoseBoxDiesBeforeItHasStartedIsNotHeldBack` |
 | N33 | The app ran for longer on a living box between the deaths. | `anAppThatRunsLongerOnALivingBoxBetweenTheDeathsIsNotHeldBack` |
 | Random deaths in a small fleet | The app had run for clearly different times at the first two. | `FellowTravellersTest` |
+| [A new fleet, or a move](innocent-app-waits-or-is-held-back.md) | Most apps of the first box were as young, or the app was young at the second only since it had been moved. | `FellowTravellersTest` |
 | [G450](G450-cut-off-box-counts-against-an-app.md) | The box had only lost the bucket, and says so. | `boxesThatOnlyLoseTheBucketCountAgainstNoApp` |
 | [G451](G451-sleeping-app-is-held-back.md) | The dead box's successor says what its beat had listed. | In `KnownGapsTest`, `anAppThatSleptThroughTwoDeathsIsNotHeldBackForTheThird` |
 
