@@ -123,6 +123,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Telling heirs how far a volume had come](forgotten-saves.md)
 - [The speed of volumes: filling, uploads in the budget, cold wakes and memory](volume-speeds.md)
 - [The path of writes, for real databases: overwrites, caching and write-back](volume-writes.md)
+- [Filling a cold volume: what to fetch, and what it gives way to](filling-a-volume.md)
 - [An outside record of volumes](outside-record-of-volumes.md)
 
 ## The edge and HTTP
