@@ -26,6 +26,7 @@ public final class LoadNews {
 
     private int news = IDLE;
     private int changes;
+    private boolean wasRecovering;
     private Cost told = Cost.NONE;
     private List<Object> toldEvents = List.of();
 
@@ -34,7 +35,11 @@ public final class LoadNews {
     }
 
     public Beat.Load number(Beat.Load load) {
+        // No slot leaves a box that has orphans, and the load of one that they have saturated may never change again.
+        boolean hasRecovered = wasRecovering && !load.recovering();
+        wasRecovering = load.recovering();
         return load.numbered(next(
+                hasRecovered,
                 load.usage(),
                 load.starts(),
                 load.kept(),
@@ -46,7 +51,12 @@ public final class LoadNews {
     }
 
     private int next(
-            Usage usage, Starts starts, List<Kept> kept, List<Integer> unprepared, @Nullable WriteTrouble trouble) {
+            boolean hasRecovered,
+            Usage usage,
+            Starts starts,
+            List<Kept> kept,
+            List<Integer> unprepared,
+            @Nullable WriteTrouble trouble) {
         Cost total = usage.total();
         List<Object> events = List.of(starts, kept, unprepared, usage.refused() > 0, Optional.ofNullable(trouble));
         // A disowned slot is dark until a warden has read that, so each beat is news.
@@ -57,7 +67,11 @@ public final class LoadNews {
                 && unprepared.isEmpty()
                 && trouble == null) {
             news = IDLE;
-        } else if (news == IDLE || disowns || !events.equals(toldEvents) || differs(total, usage.limits())) {
+        } else if (news == IDLE
+                || disowns
+                || hasRecovered
+                || !events.equals(toldEvents)
+                || differs(total, usage.limits())) {
             changes++;
             boolean urgent = !starts.turnedAway().isEmpty()
                     || !kept.isEmpty()

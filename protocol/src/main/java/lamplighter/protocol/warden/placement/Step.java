@@ -130,6 +130,9 @@ public final class Step {
                 .filter(app -> app.lasting() > 0 || app.trouble() != null)
                 .map(AppLoad::slot)
                 .collect(toSet());
+        if (slotsOf(member).anyMatch(placement::isStarting)) {
+            var _ = isFresh.test(member); // The end of a start is no news, so its beat must be asked for.
+        }
         return slotsOf(member)
                 .filter(slot -> !stuck.contains(slot) && !placement.isStarting(slot) && !balancer.isPinned(slot));
     }
