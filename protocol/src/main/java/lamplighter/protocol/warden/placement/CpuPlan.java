@@ -37,9 +37,9 @@ record CpuPlan(long milliCores, long serving, long startMillis) {
         return Math.round((startMillis + Seat.startMillis(cost)) / freeCores());
     }
 
-    /** What its apps leave for starts. */
+    /** What its apps leave for starts. The keeper, the guard and the kernel take the rest, which no app is charged for. */
     double freeCores() {
         double cores = milliCores == 0 ? 1 : milliCores / 1000.0;
-        return Math.max(LEAST_FOR_STARTS * cores, cores - serving / 1000.0);
+        return Math.max(LEAST_FOR_STARTS * cores, Seat.TARGET.ofCpu() * cores - serving / 1000.0);
     }
 }
