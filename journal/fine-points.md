@@ -199,17 +199,19 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 ### Where an app goes
 
-- Failovers, drains and all other moves choose in the same way, so that none undoes another. Among the healthy boxes that the app may use, they prefer, in this order, one that has not lately failed to start this app; starts other apps; has room; is in the preferred pool; is the app's standing heir, after a death or a failed start; or stays near its fair share.
+- Failovers, drains and all other moves choose in the same way, so that none undoes another. Among the healthy boxes that the app may use, they prefer, in this order, one that has not lately failed to start this app; starts other apps; can bear its traffic within 85% of its cores, to the nearest tenth; has room; is in the preferred pool; is the app's standing heir, after a death or a failed start; or stays near its fair share.
 
 ### Standing heirs
 
-- A standing heir keeps the image of a version that was set for the next run too. A box spreads its apps over as many heirs as it can, by the CPU that their starts take. They are in other pools, unless the app needs or prefers this one, or the others have under a third of the boxes.
+- A standing heir keeps the image of a version that was set for the next run too. A box spreads its apps over as many heirs as it can, by the CPU that their starts take and that each heir has free. They are in other pools, unless the app needs or prefers this one, or the others have under a third of the boxes.
 - An heir fetches while no orphan is starting. If it lacks the disk or the memory, another box is asked. An app that is asleep has no standing heir.
 - With witnesses, an heir reads a binding once that has been still for 10 s, so a busy one is never copied.
 
 ### A planned move waits for its heir
 
 - Nothing waits for an app that is asleep or fails where it is, or on a box that edges cannot reach. An unwell box waits for 3 s.
+- Balancing and a slow box also wait for the app's own start, and for their box's orphans. A slow box or one that shuts down waits for starts for at most half of `--prepare-lead`.
+- Apps that use three quarters of a box's CPU excuse its slow replies, until 30 s after they have ceased to. Orphans and refusals excuse any slowness for as long, but on a box that is not so busy for at most 90 s in all.
 
 ### What moves a running app
 
