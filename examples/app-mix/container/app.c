@@ -150,6 +150,10 @@ static void *compute(void *unused) {
 
 int main(void) {
   pthread_t thread;
+  // With glibc, pthread_detach can crash if the thread ends at the same moment.
+  pthread_attr_t detached;
+  pthread_attr_init(&detached);
+  pthread_attr_setdetachstate(&detached, PTHREAD_CREATE_DETACHED);
   signal(SIGPIPE, SIG_IGN);
   start();
   struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(setting("PORT"))};
@@ -159,7 +163,6 @@ int main(void) {
   for (;;) {
     FILE *client = fdopen(accept(server, NULL, NULL), "r");
     // At the container's limit on threads, the other connections wait in the queue.
-    while (client && pthread_create(&thread, NULL, serve, client)) usleep(1000);
-    if (client) pthread_detach(thread);
+    while (client && pthread_create(&thread, &detached, serve, client)) usleep(1000);
   }
 }
