@@ -229,7 +229,8 @@ class Members:
 
     def tell(self, drill: IO[bytes]) -> None:
         """Gives the drill each note, until it has ended or the next drill takes over."""
-        self.notes = notes = queue.SimpleQueue()
+        self.notes = queue.SimpleQueue()
+        notes = self.notes
         self._faults.clear()
         skews = {name: 1000 * s for pulse in self.pulses.values() for name, s in pulse["skews_s"].items()}
         self.notes.put({"note": "clocks", "skews_ms": skews})
