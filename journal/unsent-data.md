@@ -15,3 +15,5 @@ The backlog would also cost two things.
 - A save needs no disk today, so a [stalled](bugs/stalled-disk-strands-an-app.md), full or damaged one loses nothing.
 
 What it would gain is that a writer which holds a lock lets go of it sooner, and that an app can write more during an outage before its calls wait.
+
+It would also let a small box merge more [overwrites](volume-writes.md#overwrites-stay-in-memory), which now wait only in memory.

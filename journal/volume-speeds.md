@@ -86,4 +86,4 @@ One idle 32-core VM ran each part by itself, at dcc51123 or shortly before. Pair
 | Read a file that is open for writing | 100, or 0.10 ms more, in one run |
 
 The wrong guess was that a quiet machine would improve every row. Saves and wakes did improve, but a round trip to the keeper went from about 20 µs to 80 or 100. The likely cause is that each trip wakes two idle cores of a VM, which a busy machine never has. That was not traced.
-A keeper that polled for a moment after each call would avoid it, and was not built: it would burn the one core that a box's apps share.
+A keeper that polled for a moment after each call would avoid it, and was not built: it would burn the one core that a box's apps share. Boxes with more cores [now poll](volume-writes.md#cheaper-trips).
