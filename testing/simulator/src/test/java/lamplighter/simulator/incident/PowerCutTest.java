@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.state.catalog.CatalogHead;
@@ -16,8 +17,11 @@ import lamplighter.simulator.fleet.EdgeMachine;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
+import lamplighter.simulator.kernel.Cores;
 import lamplighter.simulator.store.Load;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Every box loses power for 30 s. Their agents start again within 2 s of each other, and times count from the last. Every slot has a
@@ -29,6 +33,7 @@ class PowerCutTest extends Incident {
 
     private int slots;
     private int served;
+    private int bindingReads;
     private long requestsBefore;
     private long wardensBefore;
 
@@ -75,6 +80,43 @@ class PowerCutTest extends Incident {
                                 .isAlive())))
                 .isLessThan(12);
         everythingIsServed();
+    }
+
+    /** As on the machines that were measured. The starts alone take 13 s. */
+    @Test
+    void boxesThatShareTheirCoresAreNotSealedAndReadEachBindingOnce() {
+        cutAFifthOn(25, 8);
+        fleet.boxes().forEach(this::countBindingReads);
+
+        assertThat(secondsUntilServed() + SPREAD).isLessThan(28);
+        assertThat(count(Event.DIED)).isZero();
+        assertThat(bindingReads).as("with the copies that the throttle causes").isLessThan(slots * 3 / 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/X20-power-cut-is-slow.md", withExceptions = Gap.class)
+    void boxesThatPayForTheirStartsAreServedWithinTwelveSecondsToo() {
+        cutAFifthOn(1, 1);
+        if (secondsUntilServed() >= 12) {
+            throw new Gap("99% are served within 12 s of the power's return");
+        }
+    }
+
+    private void cutAFifthOn(int boxesToAMachine, int cores) {
+        openAPart(5);
+        fleet.boxes().forEach(Machine::powerOff);
+        fleet.boxes().stream().gather(Gatherers.windowFixed(boxesToAMachine)).forEach(boxes -> {
+            var shared = new Cores(fleet.world().timeline(), cores);
+            boxes.forEach(box -> box.runOn(shared));
+        });
+        bringBack(fleet.boxes(), USUAL_BOOT);
+    }
+
+    private void countBindingReads(BoxMachine box) {
+        box.process().trap(point -> point.startsWith("get apps/"), () -> {
+            bindingReads++;
+            countBindingReads(box);
+        });
     }
 
     private void itIsServedWithinTwelveSeconds() {

@@ -1,0 +1,14 @@
+# X20: a fleet takes 16 to 25 s to serve after a power cut (open)
+
+**Found by** [drills on many machines](../where-the-time-goes.md#a-power-cut-of-every-box). The target is 12 s.
+
+**How it shows.** With 25 boxes on each 8 cores, 99% of the hostnames were served 25.5 s after the power returned. The simulator had given 11 s, but only because starts cost it nothing. With their CPU it gives 25.1 s.
+On busy hosts, [26 healthy boxes were sealed](../many-machines-0.7.0.md#a-power-cut-of-every-box) too, while calls could not connect. That looks like [the store's burial under handshakes](N14-slow-store-is-buried-under-handshakes.md), which is fixed, but the run was not repeated.
+
+**Cause.** An agent and its guard take about 4 s of CPU to start, which is 13 s on such a machine. The store's throttle then needs 10 s for the joins and claims. [Where the time goes](../under-strain.md#a-power-cut).
+
+**Fixed so far.** Each box read its former bindings a second time, to compare them with what it remembered, while the claims filled the bucket. It now leaves that to the claim, which gains about a second.
+
+**Cost.** If a box is given a former slot and its claim cannot begin, it compares that binding 15 s later than before.
+
+**Tests.** In `PowerCutTest`, `boxesThatShareTheirCoresAreNotSealedAndReadEachBindingOnce` bounds what there is. `boxesThatPayForTheirStartsAreServedWithinTwelveSecondsToo` is expected to fail.
