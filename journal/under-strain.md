@@ -19,7 +19,7 @@ The floor is the first row. These are a quarter of the reference fleet, with its
 | 0.4 s, without `ride-out` | 266 → 251 | 0 → 0 | 0 → 0 | 0 → 0 | 2.68 → 2.78 |
 
 The row with heirs is the witnesses' patience, and the others are the box's rules. All were taken before a stalled edge was taken back at its first vouch.
-With all 600 boxes and that too, a stall of 0.4 s gave FULLSITE. Without a stall there are 982 beats.
+With all 600 boxes and that too, a stall of 0.4 s gave 998 beats, no throttled call and 2.56 s. It had given 2,126, 606 and 3.02 s. Without a stall there are 982 beats.
 
 | option | verdict |
 |---|---|
@@ -66,19 +66,23 @@ Meanwhile an edge, and the drill itself, get no more of a core than any one box.
 
 Simulated, with each start, call and handshake paid for. Kernels have run for 10 s, and agents start within 2 s of each other. Times count from the first, until 99% are served.
 
-| | agents are up | before | former bindings are read once |
-|---|---|---|---|
-| 600 boxes, 25 on each 8 cores | 13.6 | 25.1, where real ones took 25.5 | FULLCUT |
-| 150 of those, three seeds | 13.7 | 25.8, 24.9, 25.8 | 24.6, 24.2, 24.7 |
-| 150 with a core each | 6.2 | 17.9, 17.0, 17.0 | 16.7, 16.1, 16.6 |
+| | agents are up | before | former bindings are read once | and joiners poll less |
+|---|---|---|---|---|
+| 600 boxes, 25 on each 8 cores, two seeds | 13.6 | 25.1, 26.4; real ones took 25.5 | 25.5, 24.6 | **24.0, 23.5** |
+| Their calls | | 42,170, 42,222 | 37,842, 37,571 | 33,215, 30,722 |
+| Of those, throttled | | 8,377, 7,319 | 5,914, 6,238 | 3,342, 1,323 |
+| 150 of those boxes, three seeds | 13.7 | 25.8, 24.9, 25.8 | 24.6, 24.2, 24.7 | not run |
+| 150 with a core each | 6.2 | 17.9, 17.0, 17.0 | 16.7, 16.1, 16.6 | not run |
+
+The second change ends a loop. Joiners polled the roster after 0.3, 0.6 and 1.2 s, which filled the throttle, which delayed the wardens who were to admit them. They now poll no faster than a tenth of the budget allows the whole fleet.
 
 | suspect | finding |
 |---|---|
 | **The start** | 13 s on those machines, which is more than the target. A profile of one real start found no hot spot. The agent took 2.5 s and its guard 1.4 s, of which the compiler has 22%, the command line about 10% and the codecs' warm-up 10% of the agent's. |
-| **The throttle** | The store is full from the first agent to the last claim, for 10 s. A box has 52 requests answered: 27 for its claims, about 7 reads of the roster, 7 beats and seals, and the rest for its joining. |
+| **The throttle** | The store is full from the first agent to the last claim, for 10 s. A box has 50 requests answered: 27 for its claims, 8 beats and seals, 4 reads of the roster, and the rest for its joining and the wardens' reading of that. |
 | Former leases | One box in 25 lost power between a beat and its note of it, and watches for a lease. It joins while the last claims are made. |
-| The roster's contention | Six boxes were on duty, and lost about eight writes, all after nine in ten had joined. |
-| The first boxes claim everything | No: 82 to 96% of the slots went home. |
+| The roster's contention | Of 150 boxes, six were on duty. They lost eight writes, all after most had joined. |
+| The first boxes claim everything | No: 80 to 98% of the slots went home. |
 
 **What stands in the way** of 12 s, even with a core for each box, is 4.2 s of start and 10 s of requests. The claims alone need 5.5 s. Half of theirs are reads, which a copy of each binding on the box's disk would spare.
 

@@ -1,5 +1,7 @@
 # K27: short of CPU, healthy boxes miss their beats (open)
 
+**Narrowed in 0.7.1:** a shortage that also slows the store [no longer feeds itself](N14-slow-store-is-buried-under-handshakes.md). A box with less CPU than an idle agent needs is still sealed.
+
 **Narrowed in 0.7.0:** a shortage [no longer brings every box onto warden duty](../short-of-cpu.md). An idle agent still runs 13 tasks a second, so the test below fails as expected, and a start takes 4 s of CPU.
 
 **Found by.** The drill `site-loses-bucket`, seed 7363, on 8 cores that were 98% busy; see [isolation](../isolation.md).

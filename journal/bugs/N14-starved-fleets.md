@@ -8,4 +8,6 @@
 **What is known.** N34 does not repeat on a machine that runs nothing else: [deaths, a pause, outages, a lost site and a lone survivor](../costs-0.6.1.md) kept every promise there.
 Those 600 boxes take nearly half of its 32 cores at rest, and over two minutes to start. So the machine explains much of N14 and N19. [Stand-ins added to it](../short-of-cpu.md).
 
-**Open.** It has no test of its own, since it takes a whole machine. The known issues list it with [K27](K27-boxes-short-of-cpu.md).
+The storm never ended because [the store was buried under handshakes](N14-slow-store-is-buried-under-handshakes.md). With that fixed, an eighth of it on four cores seals no live box, keeps both deadlines, and is served again once its starts are over.
+
+**Open.** Those starts outlast the drill, so it [still fails](../under-strain.md#a-store-that-is-short-of-cpu). It has no test of its own, since it takes a whole machine. The known issues list it with [K27](K27-boxes-short-of-cpu.md).
