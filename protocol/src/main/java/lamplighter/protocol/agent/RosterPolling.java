@@ -167,7 +167,10 @@ final class RosterPolling {
     }
 
     /** After a power cut they are, and closer polls would hold up the wardens who are to admit them (rule 27). An edge brings the news anyway. */
-    private static Duration ifAllAreJoining(Timings timings) {
+    private Duration ifAllAreJoining(Timings timings) {
+        if (follower.roster().isUnplaced()) {
+            return Duration.ZERO; // Its size says nothing yet, and edges may not be there.
+        }
         double rate = BUDGET_SHARE_OF_JOINERS * timings.settings().budget();
         return Spans.min(Timings.MARK_LATE, Spans.ofSeconds(timings.boxes() / rate));
     }
