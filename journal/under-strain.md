@@ -75,6 +75,7 @@ Simulated, with each start, call and handshake paid for. Kernels have run for 10
 | 150 with a core each | 6.2 | 17.9, 17.0, 17.0 | 16.7, 16.1, 16.6 | not run |
 
 The second change ends a loop. Joiners polled the roster after 0.3, 0.6 and 1.2 s, which filled the throttle, which delayed the wardens who were to admit them. They now poll no faster than a tenth of the budget allows the whole fleet.
+That at first applied to a fleet's first start too. It gave `FailoverCostTest` another trace, in which one death took 1.66 s against its bound of 1.6, and a first start has its own rule, so it is left out.
 
 | suspect | finding |
 |---|---|

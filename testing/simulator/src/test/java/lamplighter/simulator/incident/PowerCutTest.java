@@ -34,6 +34,7 @@ class PowerCutTest extends Incident {
     private int slots;
     private int served;
     private int bindingReads;
+    private int rosterReads;
     private long requestsBefore;
     private long wardensBefore;
 
@@ -86,11 +87,12 @@ class PowerCutTest extends Incident {
     @Test
     void boxesThatShareTheirCoresAreNotSealedAndReadEachBindingOnce() {
         cutAFifthOn(25, 8);
-        fleet.boxes().forEach(this::countBindingReads);
+        fleet.boxes().forEach(this::countReads);
 
         assertThat(secondsUntilServed() + SPREAD).isLessThan(28);
         assertThat(count(Event.DIED)).isZero();
         assertThat(bindingReads).as("with the copies that the throttle causes").isLessThan(slots * 3 / 2);
+        assertThat(rosterReads).isLessThan(7 * fleet.boxes().size());
     }
 
     @Test
@@ -112,11 +114,15 @@ class PowerCutTest extends Incident {
         bringBack(fleet.boxes(), USUAL_BOOT);
     }
 
-    private void countBindingReads(BoxMachine box) {
-        box.process().trap(point -> point.startsWith("get apps/"), () -> {
-            bindingReads++;
-            countBindingReads(box);
-        });
+    private void countReads(BoxMachine box) {
+        box.process()
+                .trap(
+                        point -> {
+                            bindingReads += point.startsWith("get apps/") ? 1 : 0;
+                            rosterReads += point.equals("get roster") ? 1 : 0;
+                            return false;
+                        },
+                        () -> {});
     }
 
     private void itIsServedWithinTwelveSeconds() {
