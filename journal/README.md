@@ -102,6 +102,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [The box's unit, read against systemd's and the kernel's manuals](box-unit.md)
 - [What an agent costs](runtime-footprint.md)
 - [Starts that starved their own agent](starved-agents.md), and [a fleet that is short of CPU](short-of-cpu.md)
+- [Healthy boxes under strain](under-strain.md)
 - [An app's output, across boxes](app-output.md)
 - [Each app's usage and health, and the access log](usage-and-health.md)
 - [Apps' output, the access log and usage](logs-and-usage.md), as first built
