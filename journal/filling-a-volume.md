@@ -77,3 +77,16 @@ and 13% the compiler, and no single function took over 4%. With three cores, whi
 Getting further means that an object never enters the heap, which changes the bucket's interface.
 
 PostgreSQL's recovery is bound by [its calls](volume-writes.md). Its fetches take about 7 s of the core, of which the log alone would need 2.
+
+## With real containers
+
+`busy-postgres-never-comes-back` cuts the power of a box whose PostgreSQL has a table of 300 MB and 370 MB of log. With default settings, and every update found afterwards, it answered again after these times.
+They include the changes to [the path of writes](volume-writes.md). Before either, it took 133 s.
+
+| the heir has | back after | load |
+|---|---|---|
+| One core | 51 s | 64 |
+| Three, which the store and the edge share | 69; 79 s | 42; 61 |
+
+The early run began to replay 4 s before its adoption. More cores are slower here, probably because each call must then wake another core: 100,000 warm reads take 3.5 s on one, and 7 to 9 s on three.
+Without containers, on one core, the recovery takes 38 to 41 s, and 6.8 s on a local disk.
