@@ -295,8 +295,8 @@ def reads(store: Store, options: argparse.Namespace, lines: list[str]) -> None:
                     shares = [numbers[first::readers] for first in range(readers)]
                     times = [each for share in pool.map(partial(read, file.fileno()), shares) for each in share]
                 took = time.perf_counter() - began
-            with path.open("r+b") as file, box.costs(costs):
-                warm = pool.submit(read, file.fileno(), random.choices(numbers, k=WARM_READS)).result()
+            with path.open("r+b") as writable, box.costs(costs):
+                warm = pool.submit(read, writable.fileno(), random.choices(numbers, k=WARM_READS)).result()
         rate = f"{pages * PAGE / 1e6 / took:.0f} MB/s, {took:.1f} s, each {percentiles(times)}"
         lines.append(f"reads of {pages * PAGE / 1e6:.0f} MB, {readers} at a time: {rate} {costs[0]}")
         lines.append(f"then {WARM_READS} warm ones, open for writing: {sum(warm) / 1000:.1f} s {costs[1]}")
