@@ -89,5 +89,5 @@ That at first applied to a fleet's first start too. It gave `FailoverCostTest` a
 
 ## A box that is starved
 
-`k27-box-short-of-cpu-is-sealed` gives one box 0.4% of a core, and an idle agent needs about four times that. No order of its work can keep that lease, so [K27](bugs/K27-boxes-short-of-cpu.md) stays open.
+`k27-box-short-of-cpu-is-sealed` gives one box 0.4% of a core, and an idle agent needs about four times that. It still lapsed three times and was sealed, though 138 of 139 requests were answered. So [K27](bugs/K27-boxes-short-of-cpu.md) stays open.
 A lease that grows with the lateness of the box's timers was not built. In the last storm above only two leases lapsed for that reason, and long leases make [other failovers late](bugs/heirs-die-in-turn-on-a-long-lease.md).
