@@ -100,7 +100,7 @@ class PowerCutTest extends Incident {
     void boxesThatPayForTheirStartsAreServedWithinTwelveSecondsToo() {
         cutAFifthOn(1, 1);
         if (secondsUntilServed() >= 12) {
-            throw new Gap("99% are served within 12 s of the power's return");
+            throw new Gap("the fleet is served within 12 s of the power's return");
         }
     }
 
