@@ -21,7 +21,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, nullcontext, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -134,13 +134,13 @@ def ask(hub: str, question: str) -> bytes:
     return answers[0]
 
 
-def send_pulses(hub: str, pulse: dict[str, Any]) -> None:
-    """Sends it as it then is, for ever."""
+def send_pulses(hub: str, pulse: dict[str, Any], fleet: Fleet) -> None:
+    """Sends it as it then is, for ever, with the first line about each node that has exited unasked."""
     line = socket.socket(type=socket.SOCK_DGRAM)
     line.connect((hub, PULSE_PORT))
     while True:
         with suppress(OSError):
-            line.send(json.dumps(pulse).encode())
+            line.send(json.dumps(pulse | {"exits": [one.splitlines()[0] for one in fleet.troubles]}).encode())
         time.sleep(PULSE_S)
 
 
@@ -165,12 +165,7 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
 
     def start(node: Node) -> None:
         node.launch(args.launcher)
-        node.exiting().add_done_callback(lambda code: exited(node, code))
         node.answering().result()
-
-    def exited(node: Node, code: Future[int]) -> None:
-        if pulse["up"] and not code.exception():
-            pulse["exits"] = [*pulse["exits"], f"{node.name} exited unasked with code {code.result()}"]
 
     def power_off(node: Node) -> None:
         node.kill("all")
@@ -181,14 +176,14 @@ def run_member(args: argparse.Namespace, fleet: Fleet) -> None:
     nodes = [plan(number, name) for number, name in enumerate(skews_s)]
     (args.out / CERTIFICATE).write_bytes(ask(args.hub, "the bucket"))
     # The hub takes a machine's nodes for running while `up` holds.
-    pulse: dict[str, Any] = {"machine": asdict(machine), "skews_s": skews_s, "up": True, "loads": None, "exits": []}
+    pulse: dict[str, Any] = {"machine": asdict(machine), "skews_s": skews_s, "up": True, "loads": None}
     with closing(bridge_to_hub(args, fleet, nodes[0])) if args.containers else nullcontext() as bridge:
         # A JVM's start keeps a core busy, so some cores are left for the boxes that already have leases to keep.
         with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) * 3 // 4)) as pool:
             list(pool.map(start, nodes))
         if args.containers:
             threading.Thread(target=meter, args=(fleet, pulse), daemon=True).start()
-        threading.Thread(target=send_pulses, args=(args.hub, pulse), daemon=True).start()
+        threading.Thread(target=send_pulses, args=(args.hub, pulse, fleet), daemon=True).start()
         for cut in args.power_cut:
             at = float(ask(args.hub, f"time 0 of run {cut.run}")) + cut.at_s
             time.sleep(max(0, at - time.time()))
