@@ -10,10 +10,11 @@ The logs of 0.7.0 on 30 machines, over 20 deaths at light load and 20 at 80% of 
 | | light: orphans; mean dark, s; over their target | at 80% of the peak |
 |---|---|---|
 | Its early run was adopted | 654; 8.1; 65 | 645; 10.6; 302 |
-| No early run: it had failed over a moment before | 38; 10.8; 29 | 27; 15.2; 27 |
-| No early run: it had been moved a moment before | 8; 10.4; 6 | 53; 19.4; 53 |
+| No early run: it had failed over a moment before | 38; 10.8; 29 | 25; 15.4; 25 |
+| No early run: it had been moved a moment before | 3; 9.3; 2 | 1; 11.1; 1 |
 | No early run: a move of it was pending | 20; 11.8; 16 | 19; 17.2; 19 |
-| No early run: no image in time, or no turn | 2; 11.4; 1 | 30; 19.4; 30 |
+| No early run: no image in time | 4; 10.3; 2 | 44; 19.8; 44 |
+| No early run: no turn, or another reason | 3; 12.2; 3 | 40; 18.8; 40 |
 | Of all these, its heir lacked the image | 55, of which **51** were on a box that had joined in the last 75 s | 160, of which 64 |
 
 **So at light load a tenth of the orphans, those with no early run, had nearly half of the misses.** And a missing image was a matter of boxes that had just come back empty.
@@ -82,10 +83,27 @@ Those two differ by three changes, which were not measured apart. The model's ap
 | A start's time limit counts its wait for a core | It did not. |
 | Visitors starve the start, or it is moved in the middle | Edges hold the visitors, and no app is moved while it starts. |
 
+## Real drills
+
+Each is one run of `bin/container-fleet` with five boxes. The store, the edges and the drill shared six cores with the boxes, on a machine with a load of 70 to 110, so the times are rough.
+The builds differ by other work too, above all on how visitors wait and how heirs are chosen.
+
+| run; seed | build | orphans | dark p50; longest, s | verdict |
+|---|---|---|---|---|
+| `small`; 7103 | fd15581a | 26 | 7.3; 40.7 | A suspect waited 30 s. |
+| | 825bd2cc | 25 | 7.3; 11.6 | Passed |
+| `small+peak`; 7103 | 3d75e310 | 31 | 16.3; never | **Failed:** a suspect waited 25 s. |
+| | 825bd2cc | 20 | 8.5; 16.6 | Passed, but overloaded boxes refused 6,879 requests of bystanders. |
+| `small+peak`; 7311 | 825bd2cc | 18 | 10.2; never | **Failed** |
+
+In the last, one box died twice and was on probation, so three boxes carried four fifths of the peak of five. A start of 6.4 s came last of four on a full core, and ended 33 s after the death and 7 s after the run.
+Another drill shared the cores while that one measured its peak.
+
 ## What stands in the way
 
+- **A full core gives its starts only their weight,** which is what failed the last drill. More would be taken from its visitors.
 - **A full heir is passed over,** for one that must fetch. An heir refuses a slot only once it has no room at all, and its owner then waits 10 s. [Refusing sooner](many-deaths.md#what-lost) gained little, since the others are nearly as full until the empty box has been refilled.
-- **An empty box that inherits** needs about 20 s of its core for the fleet's four bases.
-- **An orphan's fetch weighs a quarter of all the apps together,** the other orphans' starts among them. Layers of 2 MB took 2 to 7 s there, and 0.5 s on an idle core.
+- **An empty box that inherits** must unpack the bases first. With seven orphans on four bases, that took 26 s in one drill at the peak.
+- **An orphan's fetch weighs a quarter of all the apps together,** the other orphans' starts among them. In that drill a layer of 2 MB took 7 s, where an idle core needs 0.5 s.
 - **A box that is being drained** has no slot left that could get a standby. If it dies, its takers learn so only at the seal.
 - **An heir that dies too** costs a second lease.

@@ -144,7 +144,7 @@ final class Preparation {
         boolean isOutdatedBy(Notice next, LocalTick now) {
             return next.planned() != notice.planned()
                     || !next.definition().equals(notice.definition())
-                    || (!next.planned() && !next.binding().equals(notice.binding()))
+                    || (!next.planned() && !isSameVersion(next.binding(), notice.binding()))
                     || (failure != null
                             && endedAt != null
                             && endedAt.plus(RETRY_AFTER).isBefore(now));
@@ -200,7 +200,7 @@ final class Preparation {
             inheritance.ownerServes = !inheritance.ownerServes;
             inheritance.askedAt = LocalTick.LONG_AGO;
         }
-        if (binding != null && (hasNews || !binding.equals(inheritance.binding))) {
+        if (binding != null && (hasNews || !isSameVersion(binding, inheritance.binding))) {
             inheritance.binding = binding;
             prepare(inheritance);
         }
@@ -429,7 +429,14 @@ final class Preparation {
 
     private boolean isCurrent(Fetch fetch) {
         return fetch.inheritance().equals(bySlot.get(fetch.binding().slot()))
-                && fetch.binding().equals(fetch.inheritance().binding);
+                && isSameVersion(fetch.binding(), fetch.inheritance().binding);
+    }
+
+    /** Two reads of one version are not equal, since apps' states are arrays. A new notice would end the app's early run. */
+    private static boolean isSameVersion(Binding binding, @Nullable Binding other) {
+        return other != null
+                && binding.sequence() == other.sequence()
+                && binding.write().equals(other.write());
     }
 
     private void give(Inheritance inheritance, Notice notice) {

@@ -29,6 +29,7 @@ class DeathAmidMovesTest extends ImageIncident {
                 startedEarly.add(notice.app().name());
             }
         });
+        assertThat(post()).isInstanceOf(Answer.Served.class);
         giver = owner();
         RunTenure run = runsOn(giver).stream()
                 .filter(one -> one.app().name().equals(SHOP))
@@ -52,6 +53,7 @@ class DeathAmidMovesTest extends ImageIncident {
         runUntilShopLeaves(giver);
         runFor(1);
         assertThat(get()).isInstanceOf(Answer.Served.class);
+        assertThat(startedEarly).containsOnlyOnce(SHOP);
     }
 
     @Test
