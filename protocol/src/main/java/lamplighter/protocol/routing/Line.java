@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Spans;
+import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the app starts, one request has a seat at the box, and the box says when the app gets it. Another goes now and then, to
  * tell the box how many have come, and in case there is no seat. Afterwards a few go at a time, oldest first, and each answer lets the
- * next one go. That window widens with time, whatever the answers do, since those of a slow app or a long poll may be far off. In every
- * state but the first, the box's {@link Ceiling} holds too.
+ * next one go. The answers of a slow app or a long poll may be far off, so the line also shrinks at a least pace, however many join it.
+ * Unless the app is starting, the box's {@link Ceiling} holds too. If that keeps some waiting for longer, they get half of the app's
+ * room, and newcomers pass them.
  */
 final class Line {
     enum Verdict {
@@ -53,11 +55,17 @@ final class Line {
     private static final Duration POLL = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_POLL = Duration.ofSeconds(4);
-    private static final int FIRST_WINDOW = 4;
-    private static final Duration WINDOW_DOUBLES_IN = Duration.ofMillis(400);
-    private static final Duration CATCHES_UP_WITHIN = Duration.ofSeconds(10);
 
-    /** Time alone widens the window and lifts the ceiling, so the first in line is looked at this often. */
+    /** Each request beyond those at the box takes a new connection, whose handshake costs several requests. */
+    private static final int WINDOW = 4;
+
+    /** The least pace: a page's worth at once, then so many a second, or as many as it takes to be done in time. */
+    private static final int AT_ONCE = 8;
+
+    private static final double LEAST_PER_SECOND = 40;
+    static final Duration CATCHES_UP_WITHIN = Duration.ofSeconds(10);
+
+    /** Time alone shortens the line and lifts the ceiling, so the first in line is looked at this often. */
     private static final Duration REVIEW = Duration.ofMillis(50);
 
     private final Lines lines;
@@ -66,6 +74,7 @@ final class Line {
             new TreeSet<>(Comparator.<Ticket, LocalTick>comparing(ticket -> ticket.arrived)
                     .thenComparingLong(ticket -> ticket.number));
 
+    private final Resends resends = new Resends();
     private Pace pace = Pace.FLOWING;
     private LocalTick since = LocalTick.LONG_AGO;
 
@@ -80,6 +89,12 @@ final class Line {
     private int open;
     private int turns;
     private int seated;
+
+    /** How many were open when the box last had no place. */
+    private int room;
+
+    /** How many had come when the app began to catch up. */
+    private int backlog;
 
     /** How many have joined since the box was last told. */
     private int untold;
@@ -98,6 +113,7 @@ final class Line {
         private State state = State.IDLE;
         private boolean hasWaited;
         private boolean outlastsNoRoom;
+        private boolean wasTurnedAway;
 
         Ticket(LocalTick arrived, Scheduler scheduler, Runnable called) {
             this.arrived = arrived;
@@ -147,13 +163,14 @@ final class Line {
                     become(State.SEATED);
                     return Verdict.GO;
                 }
-            } else if (queue.isEmpty() && mayLetOneGo(now)) {
+            } else if (pace == Pace.FLOWING ? lines.hasRoom(key, open, now) : queue.isEmpty() && mayLetOneGo(now)) {
                 become(pace == Pace.FLOWING ? State.OPEN : State.ON_ITS_TURN);
                 return Verdict.GO;
             } else if (pace == Pace.FLOWING && !waitsForRoom && !hasWaited) {
                 return Verdict.REFUSE;
             }
             untold += hasWaited ? 0 : 1;
+            backlog += !hasWaited && arrived.isBefore(since) ? 1 : 0; // Those that were held elsewhere come one by one.
             hasWaited = true;
             become(State.QUEUED);
             advance(now);
@@ -189,20 +206,44 @@ final class Line {
             }
         }
 
-        /** The app has the request, or the box has answered it with something else than a reason to wait in line. */
+        /** The app has the request, or the box has given its last word on it. */
         void answered(LocalTick now) {
             synchronized (lines) {
-                hasAnswered = true;
-                if (pace == Pace.STARTING) {
-                    pace = Pace.CATCHING_UP;
-                    since = now;
-                    untold = 0;
+                if (wasTurnedAway) {
+                    resends.passed();
                 }
-                if (state != State.IDLE) {
-                    become(State.OPEN);
-                }
-                advance(now);
+                letTheRestFollow(State.OPEN, now);
             }
+        }
+
+        /** It did not get to its app, for a reason that has nothing to do with a start or with room. */
+        void turnedAway(Refusal reason, LocalTick now) {
+            synchronized (lines) {
+                resends.refused(reason, now);
+                wasTurnedAway = true;
+                hasWaited = false;
+                letTheRestFollow(State.IDLE, now);
+            }
+        }
+
+        /** For one that was turned away for that reason. */
+        boolean mayAskAgain(Refusal reason, LocalTick now) {
+            synchronized (lines) {
+                return resends.mayAskAgain(reason, now);
+            }
+        }
+
+        /** Those who wait behind it for a start go on, and get answers of their own. */
+        private void letTheRestFollow(State next, LocalTick now) {
+            hasAnswered = true;
+            if (pace == Pace.STARTING) {
+                pace = Pace.CATCHING_UP;
+                since = now;
+                backlog = queue.size();
+                untold = 0;
+            }
+            become(next);
+            advance(now);
         }
 
         /** The box gave it back, since its app is starting. */
@@ -222,6 +263,7 @@ final class Line {
                     givenBack(now);
                 } else {
                     become(State.IDLE);
+                    room = open;
                     lines.refused(key, open, now);
                 }
             }
@@ -304,11 +346,10 @@ final class Line {
 
     private boolean mayLetOneGo(LocalTick now) {
         return switch (pace) {
-            case FLOWING -> lines.hasRoom(key, open, now);
-            case CATCHING_UP ->
-                turns + 1 <= FIRST_WINDOW * doubled(since, WINDOW_DOUBLES_IN, now) && lines.hasRoom(key, open, now);
+            case FLOWING -> turns < Math.max(WINDOW, room / 2) && lines.hasRoom(key, open, now);
+            case CATCHING_UP -> (turns < WINDOW || queue.size() > mostInLine(now)) && lines.hasRoom(key, open, now);
             // A box of 0.7.0 does not say when its app gets a request. If it gives none back, ever more are sent.
-            case STARTING -> turns + 1 <= doubled(nextPoll(), POLL, now);
+            case STARTING -> turns + 1 <= StrictMath.pow(2, Spans.seconds(now.since(nextPoll())) / Spans.seconds(POLL));
         };
     }
 
@@ -316,8 +357,9 @@ final class Line {
         return askedAt.plus(seated == 0 ? POLL : Spans.min(Spans.max(POLL, askedAt.since(since)), LONGEST_POLL));
     }
 
-    private static double doubled(LocalTick from, Duration every, LocalTick now) {
-        return StrictMath.pow(2, (double) now.since(from).toNanos() / every.toNanos());
+    private double mostInLine(LocalTick now) {
+        double perSecond = Math.max(LEAST_PER_SECOND, backlog / Spans.seconds(CATCHES_UP_WITHIN));
+        return backlog - AT_ONCE - perSecond * Spans.seconds(now.since(since));
     }
 
     private void advance(LocalTick now) {

@@ -39,6 +39,9 @@ public abstract class RoutedRequest {
     /** A box that dropped a read, and is still not suspected after this long, is alive. The read is not sent again. */
     private static final Duration SUSPECTED_WITHIN = Duration.ofSeconds(1);
 
+    /** One that takes the box's word to others for its own still asks for itself after this long, and then ever more rarely. */
+    private static final Duration ASKS_ITSELF_AFTER = Duration.ofSeconds(2);
+
     /** In case it is the read that kills boxes. */
     private static final int MOST_RESENDS = 2;
 
@@ -70,10 +73,14 @@ public abstract class RoutedRequest {
     private Line.@Nullable Ticket ticket;
     private @Nullable Integer newlyWaiting;
 
+    /** What the box said when it last gave the request back, unless that was to wait in line. */
+    private @Nullable Refusal turnedAwayFor;
+
     /** Since when it has been in line for a start, and until when it may be. */
     private @Nullable LocalTick inLineSince;
 
     private @Nullable LocalTick inLineUntil;
+    private boolean cameToARunningApp;
     private boolean awaiting;
     private Scheduler.Timer timer = Scheduler.Timer.NONE;
 
@@ -133,7 +140,6 @@ public abstract class RoutedRequest {
         noteAnswer();
     }
 
-    /** Those who wait behind it for a start go on, and get answers of their own. */
     private void noteAnswer() {
         if (ticket != null) {
             ticket.answered(scheduler().now());
@@ -158,8 +164,7 @@ public abstract class RoutedRequest {
         routing.replied(requireNonNull(tried).owner());
         undeliveredSince = null;
         if (refusal == Refusal.MOVING) {
-            beforeTheMove = beforeTheMove.plus(scheduler().now().since(requireNonNull(waitingSince)));
-            waitingSince = scheduler().now();
+            beginHoldAnew();
         } else if (refusal != Refusal.BUCKET_AWAY) { // Otherwise it has waited for the bucket, and for no app.
             leaveOutItsAppsStart();
         }
@@ -172,11 +177,17 @@ public abstract class RoutedRequest {
             case OVERLOADED -> requireNonNull(ticket).shed(scheduler().now());
             case NO_ROOM -> requireNonNull(ticket).dismissAll(scheduler().now());
             default -> {
+                turnedAwayFor = refusal;
                 routeAgain(refusal, held.timeout());
                 return;
             }
         }
         act(routing.route(hostname, read));
+    }
+
+    private void beginHoldAnew() {
+        beforeTheMove = beforeTheMove.plus(scheduler().now().since(requireNonNull(waitingSince)));
+        waitingSince = scheduler().now();
     }
 
     private void leaveSeat() {
@@ -191,6 +202,8 @@ public abstract class RoutedRequest {
         if (ticket != null) {
             ticket.leave(scheduler().now());
             ticket = null;
+            cameToARunningApp = false;
+            turnedAwayFor = null;
             inLineUntil = null;
         }
     }
@@ -317,12 +330,25 @@ public abstract class RoutedRequest {
                 ticket.expectStart(now);
             }
         }
+        if (turnedAwayFor != null && route.equals(tried) && !mayAskAgain(turnedAwayFor, now)) {
+            if (turnedAwayFor == Refusal.MOVING) {
+                beginHoldAnew();
+            }
+            hold(route, turnedAwayFor, held.timeout(), nextPause());
+            return;
+        }
+        turnedAwayFor = null;
         boolean takesTurns = takesTurns(route);
         switch (ticket.ask(now, takesTurns, place != null, () -> takeSeat(route, takesTurns))) {
             case GO -> send(route);
-            case WAIT -> waitInLine(route, takesTurns && ticket.isStarting(), now);
+            case WAIT -> waitInLine(route, takesTurns, now);
             case REFUSE -> giveUp(Refusal.OVERLOADED);
         }
+    }
+
+    private boolean mayAskAgain(Refusal reason, LocalTick now) {
+        Duration atLeastEvery = Spans.max(ASKS_ITSELF_AFTER, sentAt.since(arrived).multipliedBy(2));
+        return sentAt.plus(atLeastEvery).isBefore(now) || requireNonNull(ticket).mayAskAgain(reason, now);
     }
 
     /** Starts can take minutes after a site is lost, and those who wait for them must leave connections to the others. */
@@ -332,13 +358,19 @@ public abstract class RoutedRequest {
         return seat != null;
     }
 
-    private void waitInLine(Decision.Forward route, boolean forAMove, LocalTick now) {
-        if (requireNonNull(ticket).awaitsStart()) {
+    private void waitInLine(Decision.Forward route, boolean takesTurns, LocalTick now) {
+        boolean isStarting = requireNonNull(ticket).isStarting();
+        cameToARunningApp = !isStarting && (cameToARunningApp || (place == null && waited == null && !awaitedAMove));
+        Duration timeout = held.timeout();
+        if (cameToARunningApp) {
+            // Or an overload would leave a line that outlasts it.
+            timeout = Spans.min(timeout, Line.CATCHES_UP_WITHIN);
+        } else if (inLineUntil != null || ticket.awaitsStart()) {
             inLineUntil = inLineUntil == null ? now.plus(replyTimeout().minus(leftOut)) : inLineUntil;
             inLineSince = inLineSince == null ? now : inLineSince;
+            timeout = inLineUntil.since(requireNonNull(waitingSince));
         }
-        Duration timeout = inLineUntil == null ? held.timeout() : inLineUntil.since(requireNonNull(waitingSince));
-        hold(route, forAMove ? Refusal.MOVING : Refusal.OVERLOADED, timeout, timeout);
+        hold(route, takesTurns && isStarting ? Refusal.MOVING : Refusal.OVERLOADED, timeout, timeout);
     }
 
     private void called() {
@@ -369,8 +401,8 @@ public abstract class RoutedRequest {
     }
 
     private void routeAgain(Refusal reason, Duration timeout) {
-        noteAnswer();
-        leaveLine();
+        requireNonNull(ticket).turnedAway(reason, scheduler().now());
+        inLineUntil = null;
         Decision decision = routing.route(hostname, read);
         if (decision.equals(tried)) {
             hold(decision, reason, timeout, nextPause());

@@ -15,6 +15,7 @@ import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One edge's visitors of one app, and a model of its box. */
@@ -30,6 +31,7 @@ class LineTest {
     private final List<Visitor> seated = new ArrayList<>();
     private final List<Visitor> delivered = new ArrayList<>();
     private boolean isRunning;
+    private @Nullable Refusal turnsAwayFor;
     private boolean saysWhenDelivered = true;
     private Duration answersIn = ofMillis(2);
     private int places = Integer.MAX_VALUE;
@@ -63,13 +65,28 @@ class LineTest {
         world.runFor(ofSeconds(10));
 
         start();
-        world.runFor(ofSeconds(4));
+        comeFor(10, 100);
+        world.runFor(ofMillis(100));
 
-        assertThat(delivered).hasSize(1000).doesNotHaveDuplicates();
+        assertThat(delivered).hasSize(2000).doesNotHaveDuplicates();
+    }
+
+    /** To send more would only take connections, whose handshakes make the box slower yet. */
+    @Test
+    void aBoxThatIsBusyWithThemIsNotSentEverMore() {
+        answersIn = ofMillis(50);
+        awaitNewOwner(400);
+        world.runFor(ofSeconds(10));
+
+        start();
+        world.runFor(ofSeconds(6));
+
+        assertThat(delivered).hasSize(400);
+        assertThat(mostAtTheApp).isLessThan(15);
     }
 
     @Test
-    void norDoTheyAtABoxThatDoesNotSayWhenItsAppGetsARequest() {
+    void longPollsAlsoGetToABoxThatDoesNotSayWhenItsAppGetsARequest() {
         answersIn = ofMinutes(60);
         saysWhenDelivered = false;
         awaitNewOwner(1000);
@@ -84,13 +101,13 @@ class LineTest {
     @Test
     void aPagesWorthFollowsTheFirstAtOnce() {
         answersIn = ofMillis(500);
-        come(5);
+        come(8);
         world.runFor(ofSeconds(3));
 
         start();
         world.runFor(ofMillis(10));
 
-        assertThat(delivered).hasSize(5);
+        assertThat(delivered).hasSize(8);
     }
 
     @Test
@@ -155,7 +172,7 @@ class LineTest {
         world.runFor(ofSeconds(5));
 
         start();
-        world.runFor(ofSeconds(15));
+        world.runFor(ofSeconds(20));
 
         assertThat(visitors).allMatch(visitor -> visitor.isServed);
         assertThat(delivered).doesNotHaveDuplicates();
@@ -167,11 +184,7 @@ class LineTest {
         isRunning = true;
         places = 100;
         answersIn = ofMillis(200);
-        var visitors = new ArrayList<Visitor>();
-        for (int millis = 0; millis < 10_000; millis++) {
-            visitors.addAll(come(1));
-            world.runFor(ofMillis(1));
-        }
+        List<Visitor> visitors = comeFor(10, 1000);
         assertThat(delivered.size()).as("of 5,000 that could be").isGreaterThan(4500);
         assertThat(sent - delivered.size()).isLessThan(100);
         assertThat(held.count()).isZero();
@@ -183,9 +196,75 @@ class LineTest {
         assertThat(visitors).allMatch(visitor -> visitor.isServed || visitor.refusal == Refusal.OVERLOADED);
     }
 
+    @Test
+    void anOverloadThatMeetsAStartLeavesNoLineBehindForLong() {
+        places = 100;
+        answersIn = ofMillis(200);
+        awaitNewOwner(500);
+        world.runFor(ofSeconds(2));
+        start();
+        comeFor(12, 1000);
+
+        comeFor(10, 200);
+        assertThat(held.count()).isZero();
+    }
+
+    @Test
+    void newcomersPassABacklogThatTheBoxIsLongAt() {
+        places = 100;
+        answersIn = ofMillis(200);
+        List<Visitor> backlog = awaitNewOwner(6000);
+        world.runFor(ofSeconds(2));
+        start();
+        world.runFor(ofSeconds(11));
+
+        List<Visitor> newcomers = comeFor(2, 100);
+        world.runFor(ofMillis(250));
+        assertThat(held.count()).isPositive();
+        assertThat(newcomers).filteredOn(visitor -> visitor.isServed).hasSizeGreaterThan(180);
+
+        world.runFor(ofSeconds(10));
+        assertThat(backlog).allMatch(visitor -> visitor.isServed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUCKET_AWAY, 20", "LEASE_LAPSED, 20", "MOVING, 50"})
+    void thoseWhoAreGivenBackForOtherReasonsAskAFewTimesEachAndGoOnceOnePasses(Refusal reason, int seconds) {
+        isRunning = true;
+        turnsAwayFor = reason;
+        List<Visitor> visitors = come(2000);
+        world.runFor(ofSeconds(seconds));
+        assertThat(sent).isLessThan(4 * 2000 + 60 * seconds);
+
+        turnsAwayFor = null;
+        world.runFor(ofMillis(600));
+
+        assertThat(visitors).allMatch(visitor -> visitor.isServed);
+        assertThat(delivered).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void andAreRefusedForThatReasonWhenTheirHoldEnds() {
+        turnsAwayFor = Refusal.BUCKET_AWAY;
+        List<Visitor> visitors = come(2000);
+
+        world.runFor(ofSeconds(26));
+
+        assertThat(visitors).allMatch(visitor -> visitor.refusal == Refusal.BUCKET_AWAY);
+    }
+
     private List<Visitor> come(int count) {
         List<Visitor> visitors = Stream.generate(Visitor::new).limit(count).toList();
         visitors.forEach(Visitor::route);
+        return visitors;
+    }
+
+    private List<Visitor> comeFor(int seconds, int perSecond) {
+        var visitors = new ArrayList<Visitor>();
+        while (visitors.size() < seconds * perSecond) {
+            visitors.addAll(come(1));
+            world.runFor(ofSeconds(1).dividedBy(perSecond));
+        }
         return visitors;
     }
 
@@ -225,7 +304,9 @@ class LineTest {
         }
 
         void reachBox() {
-            if (!isRunning && isPatient()) {
+            if (turnsAwayFor != null) {
+ refusedByBox(turnsAwayFor);
+ } else if (!isRunning && isPatient()) {
                 seated.add(this);
             } else if (!isRunning || atTheApp == places) {
                 refusedByBox(isRunning ? Refusal.OVERLOADED : Refusal.WAKING);

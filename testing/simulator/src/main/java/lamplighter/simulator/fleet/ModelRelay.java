@@ -24,10 +24,10 @@ public final class ModelRelay {
     /** An edge needs a connection for each request that it has open, and keeps it. */
     private static final Duration HANDSHAKE = Duration.ofMillis(3);
 
-    /** Further requests wait at their edges for a connection to come free. */
-    private static final int MOST_DIALS = 16;
+    /** Three edges of one thread make so many at once. Further requests wait there for a connection to come free. */
+    private static final int MOST_DIALS = 48;
 
-    /** The default for a box of 3.5 GiB. */
+    /** Its {@code --max-requests}. */
     private static final int PLACES = 875;
 
     private final Hardware hardware;

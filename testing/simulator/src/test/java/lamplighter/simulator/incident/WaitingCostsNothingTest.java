@@ -60,6 +60,7 @@ class WaitingCostsNothingTest extends Incident {
                         .orElse(fleet.world().now()))
                 .max()
                 .orElseThrow();
+System.out.println("XX back " + (lastBack - diedAt) / 1e9 + " sent " + (heir.relay().requests() - before) + " of " + later.size());
         assertThat(lastBack - diedAt).isLessThan(40 * Timeline.SECOND);
         assertThat(heir.relay().requests() - before).isLessThan(later.size() * 102L / 100);
         assertThat(later)
@@ -68,13 +69,13 @@ class WaitingCostsNothingTest extends Incident {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = 1)
+    @ValueSource(ints = {1, 20})
     void aBoxThatIsOfferedTwiceItsPeakServesMostOfThatAndIsSoonWellAgain(int apps) {
         openWithCosts(1, apps, seconds(0.01));
         BoxMachine box = owner();
         send(apps, PEAK / 2);
         Traffic surplus = send(apps, 1.5 * PEAK);
-        runFor(10);
+        runFor(40);
         long from = fleet.world().now();
         long before = box.relay().requests();
         runFor(20);
@@ -85,6 +86,7 @@ class WaitingCostsNothingTest extends Incident {
 
         List<Visit> meanwhile = where(visit -> visit.endedAt() > from && visit.endedAt() <= until);
         long served = meanwhile.stream().filter(Visit::served).count();
+System.out.println("XX " + apps + " served/s " + served / 20 + " sent/s " + sent / 20);
         assertThat(served / 20.0).isGreaterThan(0.9 * PEAK);
         assertThat(sent - served).as("the box's own refusals").isLessThan((meanwhile.size() - served) / 4);
         assertThat(where(visit -> visit.sentAt() > until + 5 * Timeline.SECOND))
