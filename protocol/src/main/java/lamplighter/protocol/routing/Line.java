@@ -22,10 +22,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>While the app starts, one request has a seat at the box, and the box says when the app gets it. Another goes now and then, to
- * tell the box how many have come, and in case there is no seat. Afterwards a few go at a time, oldest first, and each answer lets the
- * next one go. The answers of a slow app or a long poll may be far off, so the line also shrinks at a least pace, however many join it.
- * Unless the app is starting, the box's {@link Ceiling} holds too. If that keeps some waiting for longer, they get half of the app's
- * room, and newcomers pass them.
+ * tell the box how many have come, and in case there is no seat. Afterwards those who waited go through a {@link Window}, oldest
+ * first. Newcomers pass them, so the app gets its usual traffic however slowly it answers. Unless the app is starting, the box's
+ * {@link Ceiling} holds for all, and those who waited get at most half of the room that the app was seen to have.
  */
 final class Line {
     enum Verdict {
@@ -55,17 +54,9 @@ final class Line {
     private static final Duration POLL = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_POLL = Duration.ofSeconds(4);
-
-    /** Each request beyond those at the box takes a new connection, whose handshake costs several requests. */
-    private static final int WINDOW = 4;
-
-    /** The least pace: a page's worth at once, then so many a second, or as many as it takes to be done in time. */
-    private static final int AT_ONCE = 8;
-
-    private static final double LEAST_PER_SECOND = 40;
     static final Duration CATCHES_UP_WITHIN = Duration.ofSeconds(10);
 
-    /** Time alone shortens the line and lifts the ceiling, so the first in line is looked at this often. */
+    /** Time alone widens the window and lifts the ceiling, so the first in line is looked at this often. */
     private static final Duration REVIEW = Duration.ofMillis(50);
 
     private final Lines lines;
@@ -91,10 +82,10 @@ final class Line {
     private int seated;
 
     /** How many were open when the box last had no place. */
-    private int room;
+    private int room = Integer.MAX_VALUE;
 
-    /** How many had come when the app began to catch up. */
-    private int backlog;
+    /** Null unless the app has started while this line existed. */
+    private @Nullable Window window;
 
     /** How many have joined since the box was last told. */
     private int untold;
@@ -112,6 +103,7 @@ final class Line {
         private final Runnable called;
         private State state = State.IDLE;
         private boolean hasWaited;
+        private boolean awaitedOwner;
         private boolean outlastsNoRoom;
         private boolean wasTurnedAway;
 
@@ -129,6 +121,7 @@ final class Line {
         /** The request has waited for this box to become the owner, so its app has probably not started. */
         void expectStart(LocalTick now) {
             synchronized (lines) {
+                awaitedOwner = true;
                 if (pace == Pace.FLOWING && !hasAnswered) {
                     awaitStart(now);
                 }
@@ -163,14 +156,13 @@ final class Line {
                     become(State.SEATED);
                     return Verdict.GO;
                 }
-            } else if (pace == Pace.FLOWING ? lines.hasRoom(key, open, now) : queue.isEmpty() && mayLetOneGo(now)) {
-                become(pace == Pace.FLOWING ? State.OPEN : State.ON_ITS_TURN);
+            } else if (hasWaited || awaitedOwner ? queue.isEmpty() && mayLetOneGo(now) : lines.hasRoom(key, open, now)) {
+                become(hasWaited || awaitedOwner ? State.ON_ITS_TURN : State.OPEN);
                 return Verdict.GO;
             } else if (pace == Pace.FLOWING && !waitsForRoom && !hasWaited) {
                 return Verdict.REFUSE;
             }
             untold += hasWaited ? 0 : 1;
-            backlog += !hasWaited && arrived.isBefore(since) ? 1 : 0; // Those that were held elsewhere come one by one.
             hasWaited = true;
             become(State.QUEUED);
             advance(now);
@@ -222,6 +214,7 @@ final class Line {
                 resends.refused(reason, now);
                 wasTurnedAway = true;
                 hasWaited = false;
+                awaitedOwner = false;
                 letTheRestFollow(State.IDLE, now);
             }
         }
@@ -239,8 +232,10 @@ final class Line {
             if (pace == Pace.STARTING) {
                 pace = Pace.CATCHING_UP;
                 since = now;
-                backlog = queue.size();
+                window = new Window(now);
                 untold = 0;
+            } else if (state == State.ON_ITS_TURN && window != null) {
+                window.answered(now);
             }
             become(next);
             advance(now);
@@ -345,21 +340,17 @@ final class Line {
     }
 
     private boolean mayLetOneGo(LocalTick now) {
-        return switch (pace) {
-            case FLOWING -> turns < Math.max(WINDOW, room / 2) && lines.hasRoom(key, open, now);
-            case CATCHING_UP -> (turns < WINDOW || queue.size() > mostInLine(now)) && lines.hasRoom(key, open, now);
+        if (pace == Pace.STARTING) {
             // A box of 0.7.0 does not say when its app gets a request. If it gives none back, ever more are sent.
-            case STARTING -> turns + 1 <= StrictMath.pow(2, Spans.seconds(now.since(nextPoll())) / Spans.seconds(POLL));
-        };
+            return turns + 1 <= StrictMath.pow(2, Spans.seconds(now.since(nextPoll())) / Spans.seconds(POLL));
+        }
+        return (window == null || turns + 1 <= window.widthAt(now, queue.size()))
+                && turns <= room / 2
+                && lines.hasRoom(key, open, now);
     }
 
     private LocalTick nextPoll() {
         return askedAt.plus(seated == 0 ? POLL : Spans.min(Spans.max(POLL, askedAt.since(since)), LONGEST_POLL));
-    }
-
-    private double mostInLine(LocalTick now) {
-        double perSecond = Math.max(LEAST_PER_SECOND, backlog / Spans.seconds(CATCHES_UP_WITHIN));
-        return backlog - AT_ONCE - perSecond * Spans.seconds(now.since(since));
     }
 
     private void advance(LocalTick now) {

@@ -65,8 +65,9 @@ class LineTest {
         world.runFor(ofSeconds(10));
 
         start();
-        comeFor(10, 100);
-        world.runFor(ofMillis(100));
+        List<Visitor> newcomers = comeFor(10, 100);
+        assertThat(delivered).containsAll(newcomers);
+        world.runFor(ofSeconds(2));
 
         assertThat(delivered).hasSize(2000).doesNotHaveDuplicates();
     }
@@ -75,14 +76,14 @@ class LineTest {
     @Test
     void aBoxThatIsBusyWithThemIsNotSentEverMore() {
         answersIn = ofMillis(50);
-        awaitNewOwner(400);
+        awaitNewOwner(1000);
         world.runFor(ofSeconds(10));
 
         start();
         world.runFor(ofSeconds(6));
 
-        assertThat(delivered).hasSize(400);
-        assertThat(mostAtTheApp).isLessThan(15);
+        assertThat(delivered).hasSize(1000);
+        assertThat(mostAtTheApp).isLessThan(20);
     }
 
     @Test
@@ -101,13 +102,13 @@ class LineTest {
     @Test
     void aPagesWorthFollowsTheFirstAtOnce() {
         answersIn = ofMillis(500);
-        come(8);
+        come(7);
         world.runFor(ofSeconds(3));
 
         start();
         world.runFor(ofMillis(10));
 
-        assertThat(delivered).hasSize(8);
+        assertThat(delivered).hasSize(7);
     }
 
     @Test

@@ -75,7 +75,7 @@ System.out.println("XX back " + (lastBack - diedAt) / 1e9 + " sent " + (heir.rel
         BoxMachine box = owner();
         send(apps, PEAK / 2);
         Traffic surplus = send(apps, 1.5 * PEAK);
-        runFor(40);
+        runFor(10);
         long from = fleet.world().now();
         long before = box.relay().requests();
         runFor(20);
