@@ -156,7 +156,9 @@ final class Line {
                     become(State.SEATED);
                     return Verdict.GO;
                 }
-            } else if (hasWaited || awaitedOwner ? queue.isEmpty() && mayLetOneGo(now) : lines.hasRoom(key, open, now)) {
+            } else if (hasWaited || awaitedOwner
+                    ? queue.isEmpty() && mayLetOneGo(now)
+                    : lines.hasRoom(key, open, now)) {
                 become(hasWaited || awaitedOwner ? State.ON_ITS_TURN : State.OPEN);
                 return Verdict.GO;
             } else if (pace == Pace.FLOWING && !waitsForRoom && !hasWaited) {

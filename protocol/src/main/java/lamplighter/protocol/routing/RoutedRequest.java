@@ -347,7 +347,8 @@ public abstract class RoutedRequest {
     }
 
     private boolean mayAskAgain(Refusal reason, LocalTick now) {
-        Duration atLeastEvery = Spans.max(ASKS_ITSELF_AFTER, sentAt.since(arrived).multipliedBy(2));
+        Duration atLeastEvery =
+                Spans.max(ASKS_ITSELF_AFTER, sentAt.since(arrived).multipliedBy(2));
         return sentAt.plus(atLeastEvery).isBefore(now) || requireNonNull(ticket).mayAskAgain(reason, now);
     }
 

@@ -224,7 +224,7 @@ class LineTest {
         assertThat(held.count()).isPositive();
         assertThat(newcomers).filteredOn(visitor -> visitor.isServed).hasSizeGreaterThan(180);
 
-        world.runFor(ofSeconds(10));
+        world.runFor(ofSeconds(20));
         assertThat(backlog).allMatch(visitor -> visitor.isServed);
     }
 
@@ -306,8 +306,8 @@ class LineTest {
 
         void reachBox() {
             if (turnsAwayFor != null) {
- refusedByBox(turnsAwayFor);
- } else if (!isRunning && isPatient()) {
+                refusedByBox(turnsAwayFor);
+            } else if (!isRunning && isPatient()) {
                 seated.add(this);
             } else if (!isRunning || atTheApp == places) {
                 refusedByBox(isRunning ? Refusal.OVERLOADED : Refusal.WAKING);

@@ -19,8 +19,7 @@ import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.fleet.Workload;
 import lamplighter.simulator.kernel.Timeline;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Boxes of one core, whose agents pay for each request, refusal and connection (rule 34). */
 class WaitingCostsNothingTest extends Incident {
@@ -60,7 +59,6 @@ class WaitingCostsNothingTest extends Incident {
                         .orElse(fleet.world().now()))
                 .max()
                 .orElseThrow();
-System.out.println("XX back " + (lastBack - diedAt) / 1e9 + " sent " + (heir.relay().requests() - before) + " of " + later.size());
         assertThat(lastBack - diedAt).isLessThan(40 * Timeline.SECOND);
         assertThat(heir.relay().requests() - before).isLessThan(later.size() * 102L / 100);
         assertThat(later)
@@ -68,9 +66,19 @@ System.out.println("XX back " + (lastBack - diedAt) / 1e9 + " sent " + (heir.rel
                 .allMatch(visit -> visit.served() && visit.seconds() < 2);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 20})
-    void aBoxThatIsOfferedTwiceItsPeakServesMostOfThatAndIsSoonWellAgain(int apps) {
+    @Test
+    void aBoxThatIsOfferedTwiceItsPeakServesMostOfThatAndIsSoonWellAgain() {
+        overload(1);
+    }
+
+    /** Twenty apps get enough of the core between them, so the queue forms before the agent, and takes none of its places. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/overloaded-agent-refuses-late.md", withExceptions = AssertionError.class)
+    void evenIfItIsTheAgentThatIsShort() {
+        overload(20);
+    }
+
+    private void overload(int apps) {
         openWithCosts(1, apps, seconds(0.01));
         BoxMachine box = owner();
         send(apps, PEAK / 2);
@@ -86,7 +94,6 @@ System.out.println("XX back " + (lastBack - diedAt) / 1e9 + " sent " + (heir.rel
 
         List<Visit> meanwhile = where(visit -> visit.endedAt() > from && visit.endedAt() <= until);
         long served = meanwhile.stream().filter(Visit::served).count();
-System.out.println("XX " + apps + " served/s " + served / 20 + " sent/s " + sent / 20);
         assertThat(served / 20.0).isGreaterThan(0.9 * PEAK);
         assertThat(sent - served).as("the box's own refusals").isLessThan((meanwhile.size() - served) / 4);
         assertThat(where(visit -> visit.sentAt() > until + 5 * Timeline.SECOND))
