@@ -66,7 +66,7 @@ With real containers that lasts minutes, for thousands of apps. Shares bound eac
 | The edge bounds requests that have no reply yet | Not built. It cannot tell them from long polls. |
 | The box says that a request waits, and the edge cancels those that it has no room for | Not built. A cancelled request may just have reached the app, and would get a 502. |
 | No request waits at a box; one for each app polls | Not built. Thousands of apps would each poll twice a second. |
-| **The box gives a request back after 0.5 s, and the edge sends it again with a seat if it has one** | Kept. It costs one round trip, during the start. Those with no seat ask once a second. |
+| **The box gives a request back after 0.5 s, and the edge sends it again with a seat if it has one** | Kept. It costs one round trip, during the start. Those with no seat asked once a second, which [starved the start](waiting-at-the-edge.md). |
 
 In `ProxyTest`, 200 visitors of 100 orphans meet an edge with 96 connections, and eight requests of a bystander on the same box are then open at once. `LongStartTest` has the box's half.
 No lost site of real containers was run for this.

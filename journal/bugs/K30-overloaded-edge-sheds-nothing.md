@@ -33,5 +33,6 @@ The last change was not measured alone. The case and its control pass, with 124 
 
 **What is open.** An edge learns a connection's app only by reading it, and begins each request as it reads it. So a bystander's new connection waits behind all that a hot app's clients opened before it.
 `AcceptTest.aBystandersNewConnectionDoesNotWaitBehindMostOfAHotApps` is expected to fail. Reading all before beginning any [helped a busy edge and harmed a starved one](../shedding.md#queues-for-hot-apps-which-lost).
+At twice its peak, an edge with a tenth of a core [served 7% and 11% of that peak](../waiting-at-the-edge.md#what-still-stands-in-the-way).
 
 **Cost.** A starved edge refuses requests that might have been served late: 17 to 29% of the hot app's, against 11% that timed out without it. It opens many streams to one box more slowly; not measured.
