@@ -236,9 +236,19 @@ public final class Loop implements Scheduler {
         int ready = 0;
         if (MAY_POLL && hasJustServed && millis != 0) {
             hasJustServed = false;
-            ready = polling.poll(() -> calls.poll(entries, count, 0));
+            ready = polling.poll(() -> lookOnce(entries, count));
         }
         return ready != 0 ? ready : calls.poll(entries, count, millis);
+    }
+
+    /** Whoever else wants this core may have it meanwhile, which usually ends the polling. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private int lookOnce(long entries, int count) {
+        int ready = calls.poll(entries, count, 0);
+        if (ready == 0) {
+            Thread.yield();
+        }
+        return ready;
     }
 
     private static long pollEntry(int source) {

@@ -34,7 +34,6 @@ final class Polling {
                 penalty = 0;
                 return ready;
             }
-            Thread.yield(); // Whoever else wants this core may have it. That usually ends the look in vain.
         }
         penalty = Math.min(MOST_SKIPPED, 2 * penalty + 1);
         toSkip = penalty;
