@@ -93,19 +93,20 @@ class BalancerTest {
         assertThat(fleet.appsOn(1)).contains(apps.get(0));
     }
 
+    /** It uses more than it needs while it catches up with its visitors, and its neighbours cannot move yet. */
     @Test
     void theHotAppStaysThoughABoxIsEmpty() {
-        var fleet = new ModelFleet(placed(4, 80));
-        IntStream.range(0, 80)
+        var fleet = new ModelFleet(placed(4, 24));
+        IntStream.range(0, 24)
                 .filter(slot -> fleet.roster.heirNumber(slot) == 1)
-                .forEach(slot -> fleet.run(slot, 10, 10));
+                .forEach(slot -> fleet.run(slot, 10, 10).readyAt = 100);
         ModelFleet.App hot = fleet.apps.getFirst();
-        hot.uses = new Resources(10, 800);
+        hot.uses = new Resources(10, 930);
+        hot.readyAt = 0;
 
         fleet.runFor(60);
 
-        assertThat(fleet.use(1, Measure.CPU)).isLessThanOrEqualTo(920);
-        assertThat(fleet.appsOn(1)).contains(hot);
+        assertThat(fleet.restarts).isZero();
     }
 
     @Test

@@ -19,11 +19,11 @@ class DeathsAtThePeakTest {
     void theSecondBusiestBoxDiesAndThenTheBusiest() {
         var peak = new PeakFleet(seed, FOUR_FIFTHS);
         BoxMachine busiest = peak.boxOf(0);
-        assertThat(peak.coresOf(busiest)).as("it has been relieved").isLessThan(0.95);
+        assertThat(peak.coresOf(busiest)).as("it has been relieved").isLessThan(0.9);
 
         BoxMachine second = peak.boxOf(1);
         Failover first = peak.lose(List.of(second), 40);
-        assertThat(peak.coresOf(busiest)).isLessThan(0.95);
+        assertThat(peak.coresOf(busiest)).isLessThan(0.9);
         harmsNobody(first, 2);
 
         second.wipe();

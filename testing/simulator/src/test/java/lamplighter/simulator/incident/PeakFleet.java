@@ -11,13 +11,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import lamplighter.apps.RunTenure;
-import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.kernel.time.Spans;
-import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.check.BucketHistory;
 import lamplighter.simulator.check.Checker;
-import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
@@ -114,15 +111,10 @@ final class PeakFleet {
         fleet.runFor(ofSeconds(100));
         fleet.watch(new Observer() {
             @Override
-            public void stoppedInUse(Agent agent, Tenure tenure, AppRef app) {
-                startsCut += isReadyOn(agent, app) ? 0 : 1;
+            public void neverReady(RunTenure run) {
+                startsCut++;
             }
         });
-    }
-
-    private boolean isReadyOn(Agent agent, AppRef app) {
-        return agent.apps().servingSince(fleet.world().now()).stream()
-                .anyMatch(run -> run.app().equals(app));
     }
 
     /** Every request takes the same CPU, and no app is larger than a third of a box. */

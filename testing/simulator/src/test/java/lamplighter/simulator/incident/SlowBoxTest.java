@@ -71,7 +71,7 @@ class SlowBoxTest extends Incident {
     /** The heir's own processes take its core for as long as its orphans start, as visitors who wait for them can make them do. */
     @Test
     void norIsOneThatIsSlowWhileItStartsOrphans() {
-        openBusy(_ -> new AppCost(0, ofMillis(300), ZERO, ofMillis(2), ZERO), _ -> new BoxSize(1, 0));
+        openBusy(_ -> new AppCost(0, ofMillis(300), ZERO, ofMillis(2), ZERO), _ -> BoxSize.BOUNDLESS);
         runFor(20);
         BoxMachine victim = owner();
         victim.powerOff();

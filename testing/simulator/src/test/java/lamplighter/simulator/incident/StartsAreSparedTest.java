@@ -7,11 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import lamplighter.apps.RunTenure;
-import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
-import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.BoxSize;
@@ -30,10 +28,8 @@ class StartsAreSparedTest extends ImageIncident {
         runFor(30);
         fleet.watch(new Observer() {
             @Override
-            public void stoppedInUse(Agent agent, Tenure tenure, AppRef app) {
-                if (ready(agent.machine()).stream().noneMatch(run -> run.app().equals(app))) {
-                    cutShort.add(app.name());
-                }
+            public void neverReady(RunTenure run) {
+                cutShort.add(run.app().name());
             }
         });
     }
