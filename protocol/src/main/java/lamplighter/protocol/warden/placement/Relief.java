@@ -171,7 +171,8 @@ final class Relief {
                         .sum();
         boolean mayGrow = placement.fitness.fit().stream()
                 .anyMatch(box -> placement.seatOf(box).limits.milliCores() > size);
-        return stuck + (mayGrow ? own : Math.min(own, Seat.TARGET.ofCpu() * size)) <= Seat.LIMIT.ofCpu() * size;
+        return stuck + (mayGrow ? own : Math.min((double) own, Seat.TARGET.ofCpu() * size))
+                <= Seat.LIMIT.ofCpu() * size;
     }
 
     /** The share of its size by which the best taker would be over its own target. */
