@@ -132,6 +132,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [The edge's proxy](edge-proxy.md)
 - [The request path in 0.6.0](request-path.md)
 - [A busy box's relay, and the optimising compiler](busy-relay.md)
+- [Giving the core back to the apps](giving-the-core-back.md)
 - [Standing in for a client that has left](standing-in.md)
 - [Requests that end before their app is done](unfinished-requests.md)
 - [Holding a silent box's requests](holding-requests.md)

@@ -69,6 +69,19 @@ and took 6 to 25% more than before all these changes. It had 25 MB more. One at 
 | Directives that bar other packages from it | The JVM reports them in the log, unless it is also silent about running out of memory. |
 | Turning it on in a running JVM | Only the JVM's interface for its own tests can do that. |
 
+## The keeper's flags
+
+Three keepers ran side by side, on a core each: `python3 -m bench.databases postgres --table-mb 100 --updates 100000`. Commas separate runs.
+
+| the keeper's CPU, s | the updates | the cold recovery | when quiet |
+|---|---|---|---|
+| A young generation of 4 MB, as before | 3.0, 2.7, 2.6 | 5.3, 5.0, 4.7 | 66 MB |
+| The optimising compiler for all code | 3.2 | 7.4 | |
+| A young generation of 16 MB | 2.5, 2.6, 2.6 | 4.8, 4.6, 5.2 | |
+| **One that follows the heap, from 4 to 32 MB** | 2.2, 2.3 | 5.2, 4.7 | 67 MB |
+
+An heir's keeper has not run this code before, so it would compile in the middle of the recovery.
+
 ## The weights
 
 Weights share out only what is short. While every request is served, starts get what is left, whatever they weigh. So the weights are a floor for the starts, and must leave serving enough.
@@ -89,7 +102,8 @@ A lower nice value for the relay's thread was not built: under v2 it counts only
 **`SCHED_BATCH` for that thread lost.** The guess was that a relay which waits for the end of a slice would serve several requests with warm caches. It saved 1 to 7% at 400 a second and nothing at 800, and doubled the median request.
 
 **A start that was no orphan's** weighed a fifth of one app, however many were busy. Beside four, that is 20 of 420. It now has an orphan's weight, up to that of one app, which there is 100 of 500.
-A fifth is what a box at four fifths of its peak can spare.
+A start of 1 s of CPU and 1 s of waiting took 2.8, 8.1, 13.5, 18.5 and 23.9 s beside none to four apps that compute. It now takes 2.7, 3.4, 4.6, 5.6 and 6.6 s.
+A fifth is what a box at four fifths of its peak can spare. What that costs servers beyond their peak was not measured.
 
 ## What stands in the way
 
