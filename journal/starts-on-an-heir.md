@@ -78,7 +78,7 @@ Those two differ by three changes, which were not measured apart. The model's ap
 
 | way | now |
 |---|---|
-| [An innocent app is a suspect](bugs/innocent-app-waits-or-is-held-back.md) | It is so less often, and waits only behind short turns. |
+| [An innocent app is a suspect](bugs/innocent-app-waits-or-is-held-back.md) | It is so less often, and waits only behind a turn that can decide something. Letting slow suspects share a turn (825bd2cc) was undone. |
 | [A starved run is restarted as hung](bugs/starved-run-is-taken-for-hung.md) | It is not judged until it has had some CPU. |
 | A start's time limit counts its wait for a core | It did not. |
 | Visitors starve the start, or it is moved in the middle | Edges hold the visitors, and no app is moved while it starts. |

@@ -8,13 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
-import lamplighter.protocol.state.binding.DeathChain;
 import lamplighter.protocol.state.binding.Suspicion;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * it does. So if the box dies, its heir knows which app to hold back. An app that outlives its turn runs on freely.
  *
  * <p>No suspect waits beyond {@link #LONGEST_WAIT} after the claim. Where the turns would not fit in that, several share one, and a
- * death then only narrows them down. All share the first turn if it is a long one: a slow harm is the weaker evidence, and costs the
- * others the longer wait.
+ * death then only narrows them down.
  */
 final class Trials {
     /** With a failover, that stays well within the deadline for an orphan. */
@@ -62,10 +59,6 @@ final class Trials {
 
         boolean mayHaveRun() {
             return inquest().mayHaveRunAtLastDeath(app.app().id(), since);
-        }
-
-        boolean harmsSlowly() {
-            return !DeathChain.isPrompt(inquest().ageAtLastDeath(app.app().id()));
         }
 
         void start() {
@@ -181,9 +174,8 @@ final class Trials {
 
     /** Those that have shared a turn in vain must be split, however long a turn is. */
     private static Duration longestWait(Suspect suspect) {
-        return isNarrowed(suspect)
-                ? Spans.max(LONGEST_WAIT, suspect.inquest().turn().plus(SLOW_START))
-                : LONGEST_WAIT;
+        boolean narrowed = !suspect.app.tenure().binding().suspicion().among().isEmpty();
+        return narrowed ? Spans.max(LONGEST_WAIT, suspect.inquest().turn().plus(SLOW_START)) : LONGEST_WAIT;
     }
 
     /** An app that was not seen to run at the last death never waits. It shares the turn, or another would be blamed for its harm. */
@@ -193,15 +185,13 @@ final class Trials {
                 .filter(suspect -> !suspect.inquest().awaitsBeat() || context.elapsed(suspect.since, WRITTEN_WITHIN))
                 .collect(partitioningBy(Suspect::mayHaveRun));
         List<Suspect> seen = bySeen.getOrDefault(true, List.of());
-        boolean hasLongTurn =
-                Stream.concat(seen.stream(), onTrial.values().stream()).anyMatch(Suspect::harmsSlowly);
         for (int place = 0; place < seen.size(); place++) {
             Suspect suspect = seen.get(place);
-            Duration left =
-                    suspect.inquest().claimedAt.plus(longestWait(suspect)).leftAt(context.now());
+            LocalTick deadline = suspect.inquest().claimedAt.plus(longestWait(suspect));
+            Duration left = deadline.leftAt(context.now());
             long turnsLeft = 1 + left.dividedBy(suspect.inquest().turn());
             if (left.isZero()
-                    || (hasLongTurn && !isNarrowed(suspect))
+                    || (!isFree && decidesNothingBy(deadline))
                     || (isFree && place < Math.ceilDiv(seen.size(), turnsLeft))) {
                 call(suspect);
             } else if (!suspect.isReported) {
@@ -215,8 +205,12 @@ final class Trials {
         bySeen.getOrDefault(false, List.of()).forEach(this::call);
     }
 
-    private static boolean isNarrowed(Suspect suspect) {
-        return !suspect.app.tenure().binding().suspicion().among().isEmpty();
+    /** Whether the turn that runs could show its harm only later. Whoever waits would share that turn in the end, and so waits for nothing. */
+    private boolean decidesNothingBy(LocalTick deadline) {
+        return onTrial.values().stream()
+                .allMatch(suspect -> suspect.calledAt != null
+                        && deadline.isBefore(suspect.calledAt.plus(Duration.ofSeconds(suspect.inquest()
+                                .ageAtLastDeath(suspect.app.app().id())))));
     }
 
     private void call(Suspect suspect) {

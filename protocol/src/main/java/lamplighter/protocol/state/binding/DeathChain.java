@@ -137,13 +137,8 @@ public record DeathChain(@JsonValue List<Death> deaths) {
         long alike = Math.max(roster.timings().lease().toSeconds(), age / 10);
         return deaths.size() == 2
                 && ages.before() > 0
-                && !isPrompt(Math.max(age, ages.between()))
+                && Math.max(age, ages.between()) > PROMPTLY
                 && Math.abs(age - ages.before()) > alike;
-    }
-
-    /** Of an app that had been ready for so many seconds when its box died. */
-    public static boolean isPrompt(int age) {
-        return age <= PROMPTLY;
     }
 
     /**

@@ -17,7 +17,6 @@ import lamplighter.simulator.fleet.Observer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seven boxes have 40 containers, which have been running for a minute and a half. The shop's box dies again and again. */
 class FellowTravellersTest extends ImageIncident {
@@ -79,15 +78,14 @@ class FellowTravellersTest extends ImageIncident {
         assertThat(get()).isInstanceOf(Answer.Served.class);
     }
 
-    /** Each turn would last for as long as they ran before. The claim of one comes a moment after the other's. */
-    @ParameterizedTest
-    @ValueSource(ints = {26, 40})
-    void suspectsOfASlowHarmShareTheirFirstTurn(int age) {
+    /** The first one's turn would outlast the wait, so both would be on trial at the next death anyway. */
+    @Test
+    void suspectsThatTurnsCannotPartWaitForNone() {
         openWithImages(3, 9, 9, Settings.DEFAULT.withRebalance(false));
-        runFor(Math.max(0, age - 30));
+        runFor(10);
         List<BoxMachine> others = allBut(owner());
         killOwner();
-        runFor(age);
+        runFor(40);
 
         BoxMachine second =
                 others.stream().max(comparingInt(box -> runsOn(box).size())).orElseThrow();

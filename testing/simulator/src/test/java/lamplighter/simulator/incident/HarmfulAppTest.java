@@ -328,7 +328,7 @@ class HarmfulAppTest extends Incident {
     void visitorsOfSuspectsWaitForTheirTurnAndAreNotToldThatTheBucketIsAway() {
         openFleet(4, 6, 1);
         visit(0, apps);
-        killOwnerTwiceAfter(9);
+        killOwnerTwiceAfter(22);
         runFor(0.5);
         var answers = IntStream.range(0, apps)
                 .mapToObj(app -> send(SimulatedFleet.hostname(app), false))
