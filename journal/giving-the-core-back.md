@@ -60,8 +60,8 @@ The times in seconds scatter with how many starts the queue lets run at once. Th
 **The wrong guess was that it should come late.** A young heir then runs the slower code that counts, and compiles in the middle of its failover. It has to be done before.
 **The second was that profiles could be spared.** Without those of branches and calls, the optimised relay was no faster than the quick one: 930 µs against 910.
 
-Compiling the relay takes about 4 s of CPU, which 13,000 requests pay back. Until then a box loses. With the JVM's thresholds, one at 33 requests a second spent 20 to 28 ms a second on it in its first 90 s,
-and took 6 to 25% more than before all these changes. It had 25 MB more. One at 3 a second then spent 6 ms.
+Compiling the relay takes about 4 s of CPU, which 13,000 requests pay back. Until then a box loses. At 33 requests a second, one spent 14 to 22 ms a second on it in its first 90 s.
+Its three processes then took 135 and 138 ms a second, against 132 and 118 before all these changes, and its agent had 30 MB more. With the JVM's thresholds, one at 3 a second spent 6 ms.
 
 | not built | why |
 |---|---|
