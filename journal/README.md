@@ -139,6 +139,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [One connection to the app for each request](one-connection-per-request.md)
 - [The relay: framing, reuse and shares](relay-containment.md)
 - [When an edge may shed](shedding.md)
+- [Waiting at the edge](waiting-at-the-edge.md)
 - [A death at the edges' peak](deaths-at-peak.md)
 - [The admin server and the store's XML stay as they are](admin-server-and-xml.md)
 - [A cursor that any edge can take](route-feed.md), which did not ship

@@ -33,7 +33,7 @@ A box of 0.7.0 sends no 102. The edge then doubles its requests each second for 
 |---|---|---|---|---|
 | No line | Four of six were dark after 60 s. | not counted; 8,569 failed in all | | not noted |
 | A window that doubles every 0.4 s (4165fab4) | 41; 44; 45 | 0; 173; 142 | 0.7; 2.3; 2.7 | 112; 72; 56 |
-| Strictly in order, with a window of four and a least pace that empties the line in 10 s (FLOOR) | 40; 49 | 0; 286 | 0.6; 4.3 | 42; 88 |
+| Strictly in order, with a window of four and a least pace that empties the line in 10 s (1fb4346a) | 40; 49 | 0; 286 | 0.6; 4.3 | 42; 88 |
 | **Newcomers pass, and the window widens while no answer comes** | 38; 37 | 0; 0 | 2.3; 0.5 | 72; 104 |
 | Apps that answer in 500 ms: the window that doubles | Three of six were dark after 50 s. | 0 | 2.2 | 167 |
 | The same apps: the last design | 47 | 706 | 7.1 | 293 |
