@@ -75,6 +75,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Slots with classes](slot-classes.md)
 - [Heirs that wake apps with no visitor](ready-heirs.md)
 - [Heirs that are ready before they are needed](prepared-heirs.md)
+- [Choosing heirs by their traffic](heirs-by-traffic.md)
 - [Admitting starts](admitting-starts.md), and [orphans first](orphans-first.md)
 - [Who gives way on a full box](giving-way.md)
 - [Wake storms and sick apps](sick-apps.md)
