@@ -77,7 +77,8 @@ public final class Sockets {
     private static @Nullable Channel connectAtOnce(Socket socket, InetSocketAddress target) throws IOException {
         Channel channel = null;
         try {
-            if (socket.connect(target) || socket.connect(target)) {
+            boolean byFirstCall = socket.connect(target);
+            if (byFirstCall || socket.connect(target)) {
                 socket.setKeepAlive(true);
                 channel = new EpollSocketChannel(socket.intValue());
             }
