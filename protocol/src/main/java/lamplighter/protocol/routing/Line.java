@@ -156,10 +156,10 @@ final class Line {
                     become(State.SEATED);
                     return Verdict.GO;
                 }
-            } else if (hasWaited || awaitedOwner
+            } else if ((hasWaited || awaitedOwner)
                     ? queue.isEmpty() && mayLetOneGo(now)
                     : lines.hasRoom(key, open, now)) {
-                become(hasWaited || awaitedOwner ? State.ON_ITS_TURN : State.OPEN);
+                become((hasWaited || awaitedOwner) ? State.ON_ITS_TURN : State.OPEN);
                 return Verdict.GO;
             } else if (pace == Pace.FLOWING && !waitsForRoom && !hasWaited) {
                 return Verdict.REFUSE;
