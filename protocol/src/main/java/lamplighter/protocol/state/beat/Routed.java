@@ -3,8 +3,10 @@ package lamplighter.protocol.state.beat;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
+import java.util.Arrays;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Route;
@@ -45,6 +47,13 @@ public record Routed(
                 endedAt,
                 proven,
                 handedOverAt);
+    }
+
+    /** Most runs have no history from earlier boxes, and every beat lists them. */
+    @JsonValue
+    long[] encoded() {
+        long[] all = {catalog, offset, age, proof, version, endedAt, proven, handedOverAt};
+        return proven == 0 && handedOverAt == 0 ? Arrays.copyOf(all, all.length - 2) : all;
     }
 
     /** Whether that version is known to run for so long without harm to its box. */
