@@ -197,7 +197,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     private void startSaver(Volume volume, Loader.Loaded tree) {
         unattended = null;
-        saver = new Saver(volume, tree, loop, requireNonNull(writeBacks), allowance.transit(), this::saved);
+        saver = new Saver(volume, tree, loop, requireNonNull(writeBacks), this::saved);
         saver.start(this::end);
         if (counters != null) {
             counters.setSaved(0);
@@ -417,7 +417,6 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         boolean hasRoom = allowance.transit().mayGrow()
                 && (saver != null ? saver.hasRoom() : tree.unsentBytes() < MOST_UNOPENED_BYTES && !tree.isCrowded());
         if (!hasRoom && saver != null && saver.volume().unsentBytes() == 0) {
-            saver.changed(); // Its neighbours may have left it less memory than it has kept.
             requireNonNull(writeBacks).letSavesGo();
         }
         return hasRoom;

@@ -20,27 +20,9 @@ import lamplighter.volume.tree.Tree;
  * Keeps an opened volume's tree in the bucket: it saves when asked, and otherwise within seconds, and it cleans.
  *
  * <p>A write alone starts no save. One that began in the middle of a request would make the reply wait for a second.
- *
- * <p>While an app overwrites writes that nobody has waited for, as a database does in a recovery or an import, those stay in memory, and only what is left
- * of them is uploaded (journal/volume-writes.md). Every save takes them all along, so that changes nothing that is promised.
  */
 final class Saver implements Contents, ObjectSink {
     private static final Duration UNASKED_AFTER = Duration.ofSeconds(5);
-
-    /** How often in a row the unasked save of such an app is put off, unless it has changed lazy files. */
-    private static final int MOST_PUT_OFF = 5;
-
-    /** What stays in memory takes at most so long to upload, since the next reply waits for it. */
-    private static final int MOST_KEPT_SECONDS = 5;
-
-    /** A cut hands it all over in one step. */
-    private static final long MOST_KEPT_BYTES = 512 << 20;
-
-    /** What it leaves of the volume's memory, for uploads and reads. */
-    private static final long SPARE_MEMORY_BYTES = 24 << 20;
-
-    /** At its bound, enough is handed over to show how fast uploads can go. */
-    private static final long BURST_BYTES = 8 << 20;
 
     /** Beyond this and twice what it may hold, a volume's writes wait for cleaning. */
     private static final long SPARE_STORED_BYTES = 32 << 20;
@@ -52,7 +34,6 @@ final class Saver implements Contents, ObjectSink {
     private final HotObjects hot;
     private final Scheduler scheduler;
     private final WriteBacks writeBacks;
-    private final Pool.Part memory;
     private final Runnable saved;
     private Rewrite.Effort effort = Rewrite.Effort.PATIENT;
     private long wanted;
@@ -60,21 +41,13 @@ final class Saver implements Contents, ObjectSink {
     /** What the tree took of memory when cleaning last had nothing to do. */
     private long tidyAt;
 
-    private int putOff;
     private boolean isSaving;
     private boolean isCleaning;
     private boolean isClosed;
     private boolean isUpkeepPlanned;
 
     /** @param saved told after each save */
-    Saver(
-            Volume volume,
-            Loader.Loaded loaded,
-            Scheduler scheduler,
-            WriteBacks writeBacks,
-            Pool.Part memory,
-            Runnable saved) {
-        this.memory = memory;
+    Saver(Volume volume, Loader.Loaded loaded, Scheduler scheduler, WriteBacks writeBacks, Runnable saved) {
         this.writeBacks = writeBacks;
         this.volume = volume;
         this.scheduler = scheduler;
@@ -115,31 +88,19 @@ final class Saver implements Contents, ObjectSink {
 
     /** Whether the app may go on. Cleaning is under way or planned whenever it is what they wait for. */
     boolean hasRoom() {
-        return volume.hasRoom() && !(isCleaning && tree.isCrowded()) && !storesTooMuch();
-    }
-
-    private boolean storesTooMuch() {
         long allowed = Math.max(tree.quota().bytes(), tree.usage().bytes());
-        return (tree.storedBytes() - SPARE_STORED_BYTES) / 2 > allowed;
-    }
-
-    /** Nothing is kept while writes may come to wait for cleaning, which takes only objects. */
-    private long mostKeptBytes() {
-        if (tree.unsentBytes() == 0 || tree.isCrowded() || storesTooMuch()) {
-            return 0;
-        }
-        long sendable = MOST_KEPT_SECONDS * volume.uploadBytesPerSecond();
-        long most = Math.clamp(Math.min(sendable, memory.most() - SPARE_MEMORY_BYTES), 0, MOST_KEPT_BYTES);
-        return tree.unsentBytes() > most ? Math.max(0, most - BURST_BYTES) : most;
+        return volume.hasRoom()
+                && !(isCleaning && tree.isCrowded())
+                && (tree.storedBytes() - SPARE_STORED_BYTES) / 2 <= allowed;
     }
 
     /** Call it after anything that may have changed the tree. */
     void changed() {
-        tree.flush(this, mostKeptBytes());
+        tree.flush(this);
         if (tree.isCrowded() && Math.abs(tree.usage().memory() - tidyAt) > tree.mostMemory() / 64) {
             clean();
         }
-        if (changes() > volume.saved() || tree.unsentBytes() > 0) {
+        if (changes() > volume.saved()) {
             planUpkeep();
         }
     }
@@ -147,33 +108,15 @@ final class Saver implements Contents, ObjectSink {
     private void planUpkeep() {
         if (!isUpkeepPlanned) {
             isUpkeepPlanned = true;
-            long before = tree.progress().byTheApp();
             scheduler.after(UNASKED_AFTER, () -> {
                 isUpkeepPlanned = false;
-                upkeep(tree.progress().byTheApp() > before);
+                writeBacks.beforeSave(() -> save(changes()));
+                clean();
             });
         }
     }
 
-    private void upkeep(boolean isAppWriting) {
-        boolean mayWait = putOff < MOST_PUT_OFF && tree.progress().lazilyWritten() <= volume.saved();
-        if (isAppWriting && tree.unsentBytes() > 0 && mayWait) {
-            putOff++;
-            planUpkeep();
-        } else if (!isClosed) {
-            putOff = 0;
-            tree.flush(this);
-            writeBacks.beforeSave(() -> saveUpTo(changes()));
-        }
-        clean();
-    }
-
     void save(long changes) {
-        tree.markAwaited();
-        saveUpTo(changes);
-    }
-
-    private void saveUpTo(long changes) {
         wanted = Math.max(wanted, Math.min(changes, changes()));
         if (!isSaving && wanted > volume.saved()) {
             isSaving = true;
@@ -181,7 +124,7 @@ final class Saver implements Contents, ObjectSink {
                 isSaving = false;
                 if (result instanceof SaveResult.Saved) {
                     if (wanted > volume.saved()) {
-                        writeBacks.beforeSave(() -> saveUpTo(wanted));
+                        writeBacks.beforeSave(() -> save(wanted));
                     }
                     saved.run();
                 }
@@ -259,16 +202,7 @@ final class Saver implements Contents, ObjectSink {
     }
 
     private ObjectId keep(StoredObject object) {
-        if (volume.hasRoom()) {
-            objects.added(object);
-        } else {
-            // A cut may make hundreds. To write them all to a slow disk in one step would pass for a hang.
-            scheduler.execute(() -> {
-                if (!isClosed && volume.objects().contains(object.id())) {
-                    objects.added(object);
-                }
-            });
-        }
+        objects.added(object);
         hot.written(object.id());
         return object.id();
     }

@@ -31,7 +31,6 @@ final class Uploads {
     private final Set<ObjectId> toDelete = new HashSet<>();
     private final Turns puts = new Turns(AT_ONCE);
     private final Turns deletes = new Turns(Collector.DELETES_AT_ONCE);
-    private final UploadRate rate = new UploadRate();
     private long unsentBytes;
 
     /** @param progress told whenever an object has landed */
@@ -44,9 +43,6 @@ final class Uploads {
 
     void put(StoredObject object) {
         ObjectId id = object.id();
-        if (unsent.isEmpty()) {
-            rate.began(context.now());
-        }
         unsent.put(id, object);
         unsentBytes += object.bytes().length;
         puts.take(done -> send(id, done));
@@ -88,10 +84,6 @@ final class Uploads {
         return unsentBytes;
     }
 
-    long bytesPerSecond() {
-        return rate.bytesPerSecond();
-    }
-
     boolean hasRoom() {
         return unsent.size() < MOST_UNSENT && unsentBytes < MOST_UNSENT_BYTES;
     }
@@ -109,9 +101,6 @@ final class Uploads {
                 return;
             }
             sending.remove(id);
-            if (unsent.containsKey(id)) {
-                rate.landed(id.length(), unsent.size() > AT_ONCE, context.now());
-            }
             Runnable landed = background.get(id);
             if (!forget(id)) {
                 delete(id);

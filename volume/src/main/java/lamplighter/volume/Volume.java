@@ -180,11 +180,6 @@ public final class Volume implements Version {
         return uploads.unsentBytes();
     }
 
-    /** How fast its uploads are known to be able to go, or zero. */
-    public long uploadBytesPerSecond() {
-        return uploads.bytesPerSecond();
-    }
-
     /** Runs the task once there is room, or the volume has ended. */
     public void awaitRoom(Runnable task) {
         if (hasRoom() || ending != null) {

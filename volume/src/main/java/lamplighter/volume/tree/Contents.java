@@ -1,18 +1,14 @@
 package lamplighter.volume.tree;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Range;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a tree's files. A write is appended to one buffer of <i>fresh</i> bytes. What is still live there is later copied into
  * a pack, file by file and in order, so bytes that were overwritten meanwhile are never stored, and small writes make long extents.
- * Until a pack becomes an object, no root names it, so a write over its bytes changes them where they are.
  */
 final class Contents {
     private static final byte[] NOTHING = {};
@@ -23,9 +19,6 @@ final class Contents {
     private byte[] fresh = NOTHING;
     private int freshUsed;
     private int freshLive;
-
-    /** While this buffer was being filled, how many bytes were overwritten in packs that nobody has waited for. */
-    private long rewrittenBytes;
 
     /** Every fresh extent lies in these. */
     private FileRanges freshRanges = new FileRanges();
@@ -39,9 +32,6 @@ final class Contents {
     }
 
     void write(RegularFile file, long offset, ByteBuffer data) {
-        if (overwriteInMemory(file, offset, data)) {
-            return;
-        }
         for (long at = offset; data.hasRemaining(); ) {
             if (freshUsed == Pack.MAX_BYTES) {
                 byte[] buffer = fresh; // A writer that has filled it will fill it again.
@@ -53,32 +43,6 @@ final class Contents {
             replace(file, at, at + length, ExtentList.of(at, append(file, at, data, length)));
             at += length;
         }
-    }
-
-    /** False, with nothing changed, unless all the bytes that it replaces are in memory. */
-    private boolean overwriteInMemory(RegularFile file, long offset, ByteBuffer data) {
-        long end = offset + data.remaining();
-        long[] inMemory = {0};
-        file.extents.visit(offset, end, (_, span) -> {
-            inMemory[0] += bodyOf(span) == null ? 0 : Span.length(span);
-            rewrittenBytes += packs.isUnawaited(Span.handle(span)) ? Span.length(span) : 0;
-        });
-        if (inMemory[0] < data.remaining()) {
-            return false;
-        }
-        file.extents.visit(
-                offset, end, (_, span) -> data.get(requireNonNull(bodyOf(span)), Span.offset(span), Span.length(span)));
-        tree.changes.range(file, offset, end);
-        return true;
-    }
-
-    /** What the span lies in, if that is in memory. */
-    private byte @Nullable [] bodyOf(long span) {
-        return switch (Span.handle(span)) {
-            case Packs.ZEROS -> null;
-            case Packs.FRESH -> fresh;
-            default -> packs.table.get(Span.handle(span)).body;
-        };
     }
 
     /** Returns the span, which the caller makes an extent at that offset. */
@@ -129,7 +93,7 @@ final class Contents {
             int position = (int) (start - offset);
             zero(out, done[0], position);
             done[0] = position + Span.length(span);
-            byte[] held = bodyOf(span);
+            byte[] held = Span.handle(span) == Packs.FRESH ? fresh : packs.table.get(Span.handle(span)).body;
             if (held != null) {
                 out.put(position, held, Span.offset(span), Span.length(span));
             } else {
@@ -168,8 +132,7 @@ final class Contents {
     private void gather(boolean intoPack) {
         byte[] from = fresh;
         var gathered = ByteBuffer.allocate(freshLive);
-        int handle = intoPack ? packs.seal(gathered.array(), rewrittenBytes > freshUsed / 4).handle : Packs.FRESH;
-        rewrittenBytes = 0;
+        int handle = intoPack ? packs.seal(gathered.array()).handle : Packs.FRESH;
         FileRanges ranges = freshRanges;
         freshRanges = new FileRanges();
         ranges.files().forEach(file -> {

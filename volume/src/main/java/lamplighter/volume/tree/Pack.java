@@ -4,7 +4,7 @@ import java.util.Objects;
 import lamplighter.volume.ObjectId;
 import org.jspecify.annotations.Nullable;
 
-/** Bytes of files that are, or will be, one object. From then on they never change. */
+/** Bytes of files that never change again, and that are, or will be, one object. */
 final class Pack {
     static final int MAX_BYTES = 1 << 20;
 
@@ -24,9 +24,6 @@ final class Pack {
 
     /** How many reads under way need it. */
     int pins;
-
-    /** What {@link Packs#waits} was when it was sealed. Negative if it was loaded, or made by cleaning. */
-    long waitsBefore = -1;
 
     Pack(int size) {
         this.size = size;

@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import lamplighter.volume.ObjectId;
 
@@ -30,33 +29,19 @@ final class Packs {
 
     long liveBytes;
 
-    /** How often somebody has waited for a save. */
-    long waits;
-
     /** The size of those that are not yet objects. */
     long unsentBytes;
 
-    /** Those of them that are handed over at once. */
     private final Set<Pack> unsent = new LinkedHashSet<>();
-
-    /** Those that were filled while the app was overwriting writes that nobody had waited for, as it may well do to these. The oldest is first. */
-    private final SequencedSet<Pack> hot = new LinkedHashSet<>();
-
     private final Map<ObjectId, Pack> byObject = new HashMap<>();
     private final List<ObjectId> dropped = new ArrayList<>();
 
-    Pack seal(byte[] body, boolean isHot) {
+    Pack seal(byte[] body) {
         Pack pack = add(body.length);
         pack.body = body;
-        pack.waitsBefore = waits;
         unsentBytes += body.length;
-        (isHot ? hot : unsent).add(pack);
+        unsent.add(pack);
         return pack;
-    }
-
-    /** Whether it is a pack of writes that nobody has waited for. */
-    boolean isUnawaited(int handle) {
-        return handle >= FIRST && table.get(handle).waitsBefore == waits;
     }
 
     Pack add(int size) {
@@ -108,7 +93,7 @@ final class Packs {
             table.remove(pack.handle);
             unindexed.remove(pack);
             storedBytes -= pack.size;
-            if (unsent.remove(pack) || hot.remove(pack)) {
+            if (unsent.remove(pack)) {
                 unsentBytes -= pack.size;
             } else {
                 byObject.remove(pack.object());
@@ -118,24 +103,15 @@ final class Packs {
     }
 
     /** False if there was nothing to hand over. */
-    boolean flush(ObjectSink sink, long mostKeptBytes) {
-        if (unsent.isEmpty() && dropped.isEmpty() && unsentBytes <= mostKeptBytes) {
+    boolean flush(ObjectSink sink) {
+        if (unsent.isEmpty() && dropped.isEmpty()) {
             return false;
         }
-        unsent.forEach(pack -> handOver(pack, sink));
+        unsent.forEach(pack -> stored(pack, sink.add(Objects.requireNonNull(pack.body))));
         unsent.clear();
-        while (unsentBytes > mostKeptBytes) {
-            // The newest. A database rewrites a page only after a round through its buffers, which the oldest would
-            // just miss.
-            handOver(hot.removeLast(), sink);
-        }
+        unsentBytes = 0;
         dropped.forEach(sink::drop);
         dropped.clear();
         return true;
-    }
-
-    private void handOver(Pack pack, ObjectSink sink) {
-        unsentBytes -= pack.size;
-        stored(pack, sink.add(Objects.requireNonNull(pack.body)));
     }
 }

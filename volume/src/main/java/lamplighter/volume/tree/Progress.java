@@ -12,6 +12,8 @@ public final class Progress {
     private long due;
     private long written;
     private long upkeep;
+
+    /** What {@link #due} was after the last change to a lazy file. */
     private long lazilyWritten;
 
     private enum Urgency {
@@ -36,11 +38,6 @@ public final class Progress {
     /** What {@link #due} was after the last change that output waits for. */
     public long written() {
         return written;
-    }
-
-    /** What {@link #due} was after the last change to a lazy file. */
-    public long lazilyWritten() {
-        return lazilyWritten;
     }
 
     /** Changes to what these match hold no reply. See {@link Glob}. */

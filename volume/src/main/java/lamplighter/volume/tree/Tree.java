@@ -354,19 +354,9 @@ public final class Tree {
 
     /** Hands over the packs that were sealed or dropped since the last time. Only a save lets the dropped ones be deleted. */
     public void flush(ObjectSink sink) {
-        flush(sink, 0);
-    }
-
-    /** The same, but up to so many bytes that will probably be overwritten soon stay in memory, where that costs no upload. */
-    public void flush(ObjectSink sink, long mostKeptBytes) {
-        if (contents.packs.flush(sink, mostKeptBytes)) {
+        if (contents.packs.flush(sink)) {
             progress.countUpkeep();
         }
-    }
-
-    /** Somebody waits for the writes so far. So their upload was not wasted, even if they are overwritten next. */
-    public void markAwaited() {
-        contents.packs.waits++;
     }
 
     /** The size of the packs that wait for {@link #flush}. */

@@ -14,7 +14,6 @@ final class Stored implements ObjectSink {
     final Map<ObjectId, byte[]> objects = new HashMap<>();
     Index index;
     Tree tree;
-    long addedBytes;
     private int serial;
     private long clock;
 
@@ -26,7 +25,6 @@ final class Stored implements ObjectSink {
     public ObjectId add(byte[] body) {
         var id = new ObjectId(1, serial++, 7, body.length);
         objects.put(id, body.clone());
-        addedBytes += body.length;
         return id;
     }
 
