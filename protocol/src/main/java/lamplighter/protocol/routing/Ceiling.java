@@ -26,6 +26,13 @@ record Ceiling(LocalTick refusedAt, int ofApp, int ofBox) {
         return hasLapsed(now) || appHas + boxHas < ofApp + ofBox + Math.floor(step * (rise - 2));
     }
 
+    /** Those who waited get half of the app's room. After the lapse that share keeps doubling, so that they do not all go at once. */
+    boolean admitsBacklog(int backlogHas, LocalTick now) {
+        double rise =
+                StrictMath.pow(2, (double) now.leftAt(refusedAt.plus(LASTS)).toNanos() / DOUBLES_IN.toNanos());
+        return backlogHas + 1 <= (ofApp / 2.0 + 1) * rise;
+    }
+
     boolean hasLapsed(LocalTick now) {
         return refusedAt.plus(LASTS).isBefore(now);
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While the app starts, one request has a seat at the box, and the box says when the app gets it. Another goes now and then, to
  * tell the box how many have come, and in case there is no seat. Afterwards those who waited go through a {@link Window}, oldest
  * first. Newcomers pass them, so the app gets its usual traffic however slowly it answers. Unless the app is starting, the box's
- * {@link Ceiling} holds for all, and those who waited get at most half of the room that the app was seen to have.
+ * {@link Ceiling} holds for all, and those who waited get only part of the room that the app was lately seen to have.
  */
 final class Line {
     enum Verdict {
@@ -81,8 +81,8 @@ final class Line {
     private int turns;
     private int seated;
 
-    /** How many were open when the box last had no place. */
-    private int room = Integer.MAX_VALUE;
+    /** From when the box last had no place. It may have lapsed. */
+    private @Nullable Ceiling lastCeiling;
 
     /** Null unless the app has started while this line existed. */
     private @Nullable Window window;
@@ -260,8 +260,7 @@ final class Line {
                     givenBack(now);
                 } else {
                     become(State.IDLE);
-                    room = open;
-                    lines.refused(key, open, now);
+                    lastCeiling = lines.refused(key, open, now);
                 }
             }
         }
@@ -347,7 +346,7 @@ final class Line {
             return turns + 1 <= StrictMath.pow(2, Spans.seconds(now.since(nextPoll())) / Spans.seconds(POLL));
         }
         return (window == null || turns + 1 <= window.widthAt(now, queue.size()))
-                && turns <= room / 2
+                && (lastCeiling == null || lastCeiling.admitsBacklog(turns, now))
                 && lines.hasRoom(key, open, now);
     }
 

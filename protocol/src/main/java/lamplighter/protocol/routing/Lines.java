@@ -38,8 +38,10 @@ final class Lines {
         openByBox.merge(key.box(), change, (before, more) -> before + more == 0 ? null : before + more);
     }
 
-    void refused(Key key, int ofApp, LocalTick now) {
-        ceilings.putLast(key, new Ceiling(now, ofApp, openAt(key)));
+    Ceiling refused(Key key, int ofApp, LocalTick now) {
+        var ceiling = new Ceiling(now, ofApp, openAt(key));
+        ceilings.putLast(key, ceiling);
+        return ceiling;
     }
 
     boolean hasRoom(Key key, int ofApp, LocalTick now) {

@@ -229,6 +229,29 @@ class LineTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneRefusalDoesNotKeepALineNarrow(boolean whileItCatchesUp) {
+        isRunning = true;
+        answersIn = ofMinutes(60);
+        come(1);
+        world.runFor(ofSeconds(1));
+        places = 1;
+        come(whileItCatchesUp ? 0 : 1);
+        world.runFor(ofSeconds(15));
+
+        isRunning = false;
+        places = whileItCatchesUp ? 2 : Integer.MAX_VALUE;
+        List<Visitor> longPolls = come(60);
+        world.runFor(ofSeconds(3));
+        start();
+        world.runFor(ofSeconds(1));
+        places = Integer.MAX_VALUE;
+        world.runFor(ofSeconds(10));
+
+        assertThat(delivered).containsAll(longPolls);
+    }
+
+    @ParameterizedTest
     @CsvSource({"BUCKET_AWAY, 20", "LEASE_LAPSED, 20", "MOVING, 50"})
     void thoseWhoAreGivenBackForOtherReasonsAskAFewTimesEachAndGoOnceOnePasses(Refusal reason, int seconds) {
         isRunning = true;
