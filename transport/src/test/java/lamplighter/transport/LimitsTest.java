@@ -13,6 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import lamplighter.transport.http.Envelope;
+import lamplighter.transport.http.Exchange;
+import lamplighter.transport.http.Observer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -143,6 +146,45 @@ class LimitsTest {
             }
             app.send(OK);
             assertThat(client.read().status()).isEqualTo(200);
+        }
+    }
+
+    /** The box's 102 comes after the time has been taken off. As progress, it would give the app the whole hour again. */
+    @Test
+    void theWaitForAStartCountsAgainstTheTimeForAReplyThoughTheBoxSaysThatItIsOver() throws IOException {
+        Duration hour = Duration.ofHours(1);
+        try (var chain = new Chain(Chain.limits(10, 1000, hour));
+                var client = chain.client()) {
+            chain.onEdge = exchange -> {
+                exchange.forward(
+                        chain.box, new Envelope(Envelopes.of("shop", 0, 1, 1).route(), true, 0));
+                exchange.countAgainstReplyTimeout(hour.minusSeconds(5));
+            };
+            client.send(GET);
+            try (var _ = chain.accept()) {
+                assertThat(client.read().status()).isEqualTo(504);
+            }
+        }
+    }
+
+    @Test
+    void anEdgeCanTellThatARefusalIsFromABoxThatKnowsOfLines() throws IOException {
+        try (var chain = new Chain();
+                var client = chain.client()) {
+            chain.onBox = exchange -> exchange.refuse(HttpResponseStatus.SERVICE_UNAVAILABLE, "overloaded", "No.");
+            chain.onEdge = exchange -> {
+                exchange.observe(new Observer() {
+                    @Override
+                    public void refused(Exchange waiting, String reason) {
+                        waiting.refuse(
+                                HttpResponseStatus.SERVICE_UNAVAILABLE, "knows-" + waiting.boxKnowsOfLines(), "No.");
+                    }
+                });
+                exchange.forward(chain.box);
+            };
+            var reply = client.send(GET).read();
+            assertThat(reply.refusal()).isEqualTo("knows-true");
+            assertThat(reply.headers()).doesNotContainKey("lamplighter-from-box");
         }
     }
 

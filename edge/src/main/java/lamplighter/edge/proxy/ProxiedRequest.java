@@ -53,6 +53,7 @@ sealed class ProxiedRequest extends RoutedRequest implements Observer, Scheduler
     protected void forward(Decision.Forward route) {
         sent = route;
         exchange.forward(Proxy.upstream(route.owner()), new Envelope(route.route(), isPatient(), newlyWaiting()));
+        exchange.countAgainstReplyTimeout(spentOnTheStart());
     }
 
     @Override
@@ -83,7 +84,7 @@ sealed class ProxiedRequest extends RoutedRequest implements Observer, Scheduler
         Refusal refusal = Refusals.named(reason);
         if (refusal != null && refusal != Refusal.UNREACHABLE) {
             metrics.rerouted();
-            refusedByBox(refusal);
+            refusedByBox(exchange.boxKnowsOfLines() ? refusal : meaningAtAnOldBox(refusal));
             return;
         }
         noteRefusal();

@@ -42,6 +42,9 @@ public abstract class RoutedRequest {
     /** One that takes the box's word to others for its own still asks for itself after this long, and then ever more rarely. */
     private static final Duration ASKS_ITSELF_AFTER = Duration.ofSeconds(2);
 
+    /** A request that waited for a start until its last moment still has this long for its reply. */
+    private static final Duration LEAST_FOR_A_REPLY = Duration.ofSeconds(2);
+
     /** In case it is the read that kills boxes. */
     private static final int MOST_RESENDS = 2;
 
@@ -65,6 +68,9 @@ public abstract class RoutedRequest {
 
     /** For how long its time has stood still at the boxes that gave it back. */
     private Duration leftOut = Duration.ZERO;
+
+    /** The part of that which went to the start that it now waits for. */
+    private Duration forThisStart = Duration.ZERO;
 
     private Duration beforeTheMove = Duration.ZERO;
     private @Nullable Duration waited;
@@ -159,6 +165,23 @@ public abstract class RoutedRequest {
         return newlyWaiting;
     }
 
+    /** How much of the reply timeout, which includes its app's start, is gone when it is sent. */
+    protected final Duration spentOnTheStart() {
+        return Spans.max(Duration.ZERO, Spans.min(forThisStart, replyTimeout().minus(LEAST_FOR_A_REPLY)));
+    }
+
+    /**
+     * A box of 0.7.0 says {@code overloaded} when it has no room to start an app. It says the same when the start's turn is late,
+     * which concerns only the one request, and takes most of a reply timeout.
+     */
+    protected final Refusal meaningAtAnOldBox(Refusal refusal) {
+        boolean isForAll = refusal == Refusal.OVERLOADED
+                && newlyWaiting != null
+                && requireNonNull(ticket).isStarting()
+                && scheduler().now().isBefore(sentAt.plus(replyTimeout().dividedBy(2)));
+        return isForAll ? Refusal.NO_ROOM : refusal;
+    }
+
     /** The box gave the request back. */
     protected final void refusedByBox(Refusal refusal) {
         routing.replied(requireNonNull(tried).owner());
@@ -205,6 +228,7 @@ public abstract class RoutedRequest {
             cameToARunningApp = false;
             turnedAwayFor = null;
             inLineUntil = null;
+            forThisStart = Duration.ZERO;
         }
     }
 
@@ -277,6 +301,7 @@ public abstract class RoutedRequest {
     private void leaveOut(Duration forAStart) {
         Duration start = Spans.min(forAStart, replyTimeout().minus(leftOut));
         leftOut = leftOut.plus(start);
+        forThisStart = forThisStart.plus(start);
         waitingSince = requireNonNull(waitingSince).plus(start);
     }
 
@@ -404,6 +429,7 @@ public abstract class RoutedRequest {
     private void routeAgain(Refusal reason, Duration timeout) {
         requireNonNull(ticket).turnedAway(reason, scheduler().now());
         inLineUntil = null;
+        forThisStart = Duration.ZERO;
         Decision decision = routing.route(hostname, read);
         if (decision.equals(tried)) {
             hold(decision, reason, timeout, nextPause());

@@ -166,6 +166,43 @@ class LineTest {
     }
 
     @Test
+    void alsoFromABoxThatCallsThatOverload() {
+        List<Visitor> visitors = awaitNewOwner(100);
+        world.runFor(ofSeconds(8));
+
+        seated.removeFirst().overloadedAtAnOldBox();
+        world.runFor(ofSeconds(1));
+
+        assertThat(visitors).allMatch(visitor -> visitor.refusal == Refusal.OVERLOADED);
+    }
+
+    @Test
+    void butNotIfItOnlySaysThatTheStartsTurnIsLate() {
+        List<Visitor> visitors = awaitNewOwner(100);
+        world.runFor(ofSeconds(46));
+
+        seated.removeFirst().overloadedAtAnOldBox();
+        start();
+        world.runFor(ofSeconds(5));
+
+        assertThat(visitors).allMatch(visitor -> visitor.isServed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 11, 13", "59, 58, 58"})
+    void theTimeInLineCountsAgainstTheReplyTimeoutButLeavesSome(int startsIn, int least, int most) {
+        List<Visitor> behind = awaitNewOwner(5).subList(1, 5);
+        world.runFor(ofSeconds(startsIn));
+
+        start();
+        world.runFor(ofSeconds(1));
+
+        assertThat(behind)
+                .allSatisfy(visitor -> assertThat(visitor.spent).isBetween(ofSeconds(least), ofSeconds(most)));
+        assertThat(come(1).getFirst().spent).isZero();
+    }
+
+    @Test
     void thoseWhoWaitedGoInTurnWhenTheBoxHasFewPlaces() {
         places = 20;
         answersIn = ofMillis(200);
@@ -311,6 +348,7 @@ class LineTest {
 
     private final class Visitor extends RoutedRequest {
         boolean isServed;
+        Duration spent = Duration.ZERO;
 
         @Nullable
         Refusal refusal;
@@ -322,9 +360,14 @@ class LineTest {
         @Override
         protected void forward(Decision.Forward route) {
             sent++;
+            spent = spentOnTheStart();
             Integer news = newlyWaiting();
             toldOf += news == null ? 0 : news;
             clock.after(TRIP, this::reachBox);
+        }
+
+        void overloadedAtAnOldBox() {
+            refusedByBox(meaningAtAnOldBox(Refusal.OVERLOADED));
         }
 
         void reachBox() {

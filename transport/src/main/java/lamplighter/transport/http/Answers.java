@@ -32,6 +32,7 @@ public final class Answers {
     public static final String BAD_REQUEST = "bad-request";
 
     private static final AsciiString REFUSED = AsciiString.cached("Lamplighter-Refused");
+    private static final AsciiString FROM_BOX = AsciiString.cached("Lamplighter-From-Box");
 
     private Answers() {}
 
@@ -42,6 +43,16 @@ public final class Answers {
             response.headers().set(RETRY_AFTER, "1");
         }
         return response;
+    }
+
+    /** Marks a refusal or a 102 as a box's own, for its edge. A box of 0.7.0 marks nothing, and no app's mark gets through. */
+    static FullHttpResponse fromBox(FullHttpResponse response) {
+        response.headers().set(FROM_BOX, "1");
+        return response;
+    }
+
+    static boolean isFromBox(HttpResponse head) {
+        return head.headers().contains(FROM_BOX);
     }
 
     static @Nullable String refusalIn(HttpResponse head) {

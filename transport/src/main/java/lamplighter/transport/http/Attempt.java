@@ -61,6 +61,9 @@ final class Attempt {
 
     private @Nullable Outbound outbound;
     private String refusal = "";
+    /** Whether the last head was marked as the box's own, so that it shows no work of the app's. */
+    private boolean isBoxSpeaking;
+
     private @Nullable WebSocketFrames clientsFrames;
     private boolean borrowed;
     private @Nullable HttpResponse headAlone;
@@ -146,7 +149,12 @@ final class Attempt {
     }
 
     void received(Object piece) {
-        exchange.progressed();
+        if (piece instanceof HttpResponse head) {
+            isBoxSpeaking = upstream.isBox() && Answers.isFromBox(head);
+        }
+        if (!isBoxSpeaking) {
+            exchange.progressed();
+        }
         if (state == State.DELIVERING
                 || (piece instanceof HttpObject http && http.decoderResult().isFailure())) {
             if (state == State.SENT && outbound != null && outbound.wasKept() && isNoReply(piece)) {
@@ -183,7 +191,7 @@ final class Attempt {
             ReferenceCountUtil.release(piece);
             if (state == State.REFUSED && piece instanceof LastHttpContent) {
                 release(true);
-                exchange.refused(refusal);
+                exchange.refused(refusal, isBoxSpeaking);
             }
         }
     }
@@ -442,7 +450,7 @@ final class Attempt {
         cancel();
         switch (was) {
             case CONNECTING -> exchange.unreachable(why);
-            case REFUSED -> exchange.refused(refusal);
+            case REFUSED -> exchange.refused(refusal, isBoxSpeaking);
             case SENT -> exchange.lost(why);
             case CONTINUED, REPLYING -> exchange.broken(why);
             case TUNNEL -> reply.send(LastHttpContent.EMPTY_LAST_CONTENT);

@@ -71,6 +71,11 @@ public final class Exchange {
     private final long receivedAt = System.nanoTime();
     private long progressedAt = receivedAt;
 
+    /** How many nanoseconds of the time for a reply were gone by {@link #progressedAt}. */
+    private long spentBefore;
+
+    private boolean wasRefusalMarked;
+
     Exchange(Inbound inbound, Loop loop, HttpRequest request) {
         this.inbound = inbound;
         this.loop = loop;
@@ -208,6 +213,16 @@ public final class Exchange {
         }
     }
 
+    /** Call it just after forwarding. The reply has this much less time to begin, unless the exchange makes progress. */
+    public void countAgainstReplyTimeout(Duration spent) {
+        spentBefore = spent.toNanos();
+    }
+
+    /** After a refusal: whether its box is of a release that knows that edges keep visitors in lines. */
+    public boolean boxKnowsOfLines() {
+        return wasRefusalMarked;
+    }
+
     /** Sends the request upstream. It may be called again only from {@link Observer#refused} or after. */
     public void forward(Upstream upstream) {
         if (!open) {
@@ -262,7 +277,8 @@ public final class Exchange {
             fail(status.code() < 500 ? status : BAD_GATEWAY, detail);
         } else if (open) {
             loop.handler().answerCounter().refused(reason);
-            answer(Answers.refusal(status, reason, detail));
+            var refusal = Answers.refusal(status, reason, detail);
+            answer(loop.isOnBox() ? Answers.fromBox(refusal) : refusal);
         }
     }
 
@@ -390,7 +406,8 @@ public final class Exchange {
             upload.commit();
             if (envelope != null && envelope.newlyWaiting() != null) {
                 // Its edge holds the app's other requests until it hears this, and the answer may be a long poll's.
-                reply.sendUnchecked(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
+                reply.sendUnchecked(Answers.fromBox(
+                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING)));
             }
             if (expectation.awaitsApp() && upload.receivedBytes() == 0) {
                 loop.after(Expectation.APP_TIMEOUT.toNanos(), this::askForBody);
@@ -410,7 +427,8 @@ public final class Exchange {
         updateFlow();
     }
 
-    void refused(String reason) {
+    void refused(String reason, boolean isMarked) {
+        wasRefusalMarked = isMarked;
         attempt = null;
         observer.refused(this, reason);
     }
@@ -515,7 +533,8 @@ public final class Exchange {
                 reply.closeAfterwards();
                 fail(REQUEST_TIMEOUT, "The client stalled.");
             }
-        } else if (attempt != null && still > (reply.isUnderWay() ? limits.quiet() : limits.reply()).toNanos()) {
+        } else if (attempt != null
+                && spentBefore + still > (reply.isUnderWay() ? limits.quiet() : limits.reply()).toNanos()) {
             if (!attempt.mayHaveReachedApp()) {
                 refuse(SERVICE_UNAVAILABLE, Answers.OVERLOADED, "No connection towards the app came free in time.");
             } else {
@@ -543,6 +562,7 @@ public final class Exchange {
 
     void progressed() {
         progressedAt = System.nanoTime();
+        spentBefore = 0;
     }
 
     /** By {@link System#nanoTime}. */

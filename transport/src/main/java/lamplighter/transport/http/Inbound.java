@@ -218,7 +218,9 @@ final class Inbound extends Connection {
 
     /** Refuses whatever request comes next, without reading it. */
     void turnAway(String reason) {
-        sayLast(Answers.refusal(SERVICE_UNAVAILABLE, reason, "This connection takes no requests: " + reason + "."));
+        var refusal =
+                Answers.refusal(SERVICE_UNAVAILABLE, reason, "This connection takes no requests: " + reason + ".");
+        sayLast(loop.isOnBox() ? Answers.fromBox(refusal) : refusal);
     }
 
     private void sayLast(FullHttpResponse response) {
