@@ -68,14 +68,17 @@ Simulated, with each start, call and handshake paid for. Kernels have run for 10
 
 | | agents are up | before | former bindings are read once | and joiners poll less |
 |---|---|---|---|---|
-| 600 boxes, 25 on each 8 cores, two seeds | 13.6 | 25.1, 26.4; real ones took 25.5 | 25.5, 24.6 | **24.0, 23.5** |
+| 600 boxes, 25 on each 8 cores, two seeds | 13.6 | 25.1, 26.4; real ones took 25.5 | 25.5, 24.6 | 24.0, 23.5 |
 | Their calls | | 42,170, 42,222 | 37,842, 37,571 | 33,215, 30,722 |
 | Of those, throttled | | 8,377, 7,319 | 5,914, 6,238 | 3,342, 1,323 |
 | 150 of those boxes, three seeds | 13.7 | 25.8, 24.9, 25.8 | 24.6, 24.2, 24.7 | not run |
 | 150 with a core each | 6.2 | 17.9, 17.0, 17.0 | 16.7, 16.1, 16.6 | not run |
 
-The second change ends a loop. Joiners polled the roster after 0.3, 0.6 and 1.2 s, which filled the throttle, which delayed the wardens who were to admit them. They now poll no faster than a tenth of the budget allows the whole fleet.
-That at first applied to a fleet's first start too. It gave `FailoverCostTest` another trace, in which one death took 1.66 s against its bound of 1.6, and a first start has its own rule, so it is left out.
+**Both changes were undone** (54858bc0, fde59b00 and b75fe3ca have them). `PowerCutTest.andSoIsAllOfIt` wants nine in ten of 8,192 slots back on their own boxes, which have their caches.
+With both, 7,211 went home; with either alone, 7,340 and 7,278; with neither, 7,603. That is one seed, and why they go astray was not traced.
+
+The second change ended a loop. Joiners polled the roster after 0.3, 0.6 and 1.2 s, which filled the throttle, which delayed the wardens who were to admit them. They then polled no faster than a tenth of the budget allows the whole fleet.
+That at first applied to a fleet's first start too. It gave `FailoverCostTest` another trace, in which one death took 1.66 s against its bound of 1.6, and a first start has its own rule, so it was left out.
 
 | suspect | finding |
 |---|---|

@@ -1,4 +1,4 @@
-# X20: a fleet takes 16 to 24 s to serve after a power cut (open)
+# X20: a fleet takes 17 to 26 s to serve after a power cut (open)
 
 **Found by** [drills on many machines](../where-the-time-goes.md#a-power-cut-of-every-box). The target is 12 s.
 
@@ -7,9 +7,6 @@ On busy hosts, [26 healthy boxes were sealed](../many-machines-0.7.0.md#a-power-
 
 **Cause.** An agent and its guard take about 4 s of CPU to start, which is 13 s on such a machine. The store's throttle then needs 10 s for the joins and claims. [Where the time goes](../under-strain.md#a-power-cut).
 
-**Fixed so far.** Each box read its former bindings a second time, to compare them with what it remembered, while the claims filled the bucket. It now leaves that to the claim.
-And the joiners' polls of the roster held up the wardens who were to admit them, so they are now fewer. Together that gains 1 to 3 s, and ends most of the throttling.
+**Tried.** Boxes read their former bindings only once, and joiners polled the roster less. Together that gained 1 to 3 s. It was undone, since more slots then went to other boxes than their own.
 
-**Cost.** If a box is given a former slot and its claim cannot begin, it compares that binding 15 s later than before. With no edge running, a box that joins 600 others hears of its admission up to 2 s later.
-
-**Tests.** In `PowerCutTest`, `boxesThatShareTheirCoresAreNotSealedAndReadEachBindingOnce` bounds what there is. `boxesThatPayForTheirStartsAreServedWithinTwelveSecondsToo` is expected to fail.
+**Tests.** In `PowerCutTest`, `boxesThatShareTheirCoresAreNotSealed` bounds what there is. `boxesThatPayForTheirStartsAreServedWithinTwelveSecondsToo` is expected to fail.

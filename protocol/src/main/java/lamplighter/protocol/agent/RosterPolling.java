@@ -33,8 +33,6 @@ final class RosterPolling {
     /** Only a read shows that the bucket has gone back, so no edge can put one off for longer. */
     private static final Duration LONGEST_UNREAD = Duration.ofSeconds(14);
 
-    private static final double BUDGET_SHARE_OF_JOINERS = 0.1;
-
     private final Scope scope;
     private final Context context;
     private final RosterFollower follower;
@@ -152,7 +150,7 @@ final class RosterPolling {
     private Duration period(Timings timings, Duration close) {
         boolean throttling = context.bucketHealth().throttling(context.now());
         return switch (awaited.get()) {
-            case FIRST_ADMISSION -> isHeldBack() ? Timings.LONGEST_POLL : Spans.max(eager, ifAllAreJoining(timings));
+            case FIRST_ADMISSION -> isHeldBack() ? Timings.LONGEST_POLL : eager;
             case CHANGE -> throttling ? Timings.MARK_LATE : Spans.min(eager, timings.rosterPoll());
             // Until slots are first placed, edges may not be there yet to hint, and no app is committing.
             // The read itself is part of the usual period.
@@ -164,15 +162,6 @@ final class RosterPolling {
                                 timings.rosterPoll()
                                         .minus(context.bucketHealth().latency()));
         };
-    }
-
-    /** After a power cut they are, and closer polls would hold up the wardens who are to admit them (rule 27). An edge brings the news anyway. */
-    private Duration ifAllAreJoining(Timings timings) {
-        if (follower.roster().isUnplaced()) {
-            return Duration.ZERO; // Its size says nothing yet, and edges may not be there.
-        }
-        double rate = BUDGET_SHARE_OF_JOINERS * timings.settings().budget();
-        return Spans.min(Timings.MARK_LATE, Spans.ofSeconds(timings.boxes() / rate));
     }
 
     /** The roster does not show how many others are joining too, so its size says nothing of the load. */

@@ -187,7 +187,7 @@ public final class Holdings {
         former = new FormerSlots(budget.as(Priority.COMMIT), reads);
         writeProbe = new WriteProbe(context, follower, host::beatSoon);
         checks = new BindingChecks(ownership, held);
-        reads.checkFormer(self.box(), ownership::shouldHold, budget.as(Priority.COMMIT));
+        reads.checkFormer(self.box(), budget.as(Priority.COMMIT));
     }
 
     /** Any thread may ask. */

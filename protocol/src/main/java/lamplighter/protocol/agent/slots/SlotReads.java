@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.bucket.ETag;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class SlotReads {
     /** An owner dates its release by its last read of the roster. */
     private static final Duration DATING_ERROR = Duration.ofSeconds(5);
-
-    private static final Duration CLAIMS_TAKE = Duration.ofSeconds(15);
 
     /**
      * @param version the one whose body could not be decoded; null if the object was missing
@@ -151,18 +148,12 @@ final class SlotReads {
     /**
      * Compares each binding that this box last saw as its own or as released, one at a time. It may be alone in knowing of the last writes,
      * and the slot need never come back to it.
-     *
-     * @param toClaim the slots that it is about to read anyway. They go last, since after a power cut all boxes' claims fill the bucket.
      */
-    void checkFormer(String box, IntPredicate toClaim, Context unhurried) {
+    void checkFormer(String box, Context unhurried) {
         var former = new TreeMap<>(seen);
         former.values()
                 .removeIf(known -> known.owner() != null && !known.owner().box().equals(box));
-        var others = new TreeMap<>(former);
-        others.keySet().removeIf(toClaim::test);
-        former.keySet().removeAll(others.keySet());
-        checkFormer(others, unhurried);
-        context.after(CLAIMS_TAKE, () -> checkFormer(former, unhurried));
+        checkFormer(former, unhurried);
     }
 
     private void checkFormer(NavigableMap<Integer, SeenBinding> left, Context unhurried) {

@@ -33,8 +33,6 @@ class PowerCutTest extends Incident {
 
     private int slots;
     private int served;
-    private int bindingReads;
-    private int rosterReads;
     private long requestsBefore;
     private long wardensBefore;
 
@@ -85,14 +83,11 @@ class PowerCutTest extends Incident {
 
     /** As on the machines that were measured. The starts alone take 13 s. */
     @Test
-    void boxesThatShareTheirCoresAreNotSealedAndReadEachBindingOnce() {
+    void boxesThatShareTheirCoresAreNotSealed() {
         cutAFifthOn(25, 8);
-        fleet.boxes().forEach(this::countReads);
 
         assertThat(secondsUntilServed() + SPREAD).isLessThan(28);
         assertThat(count(Event.DIED)).isZero();
-        assertThat(bindingReads).as("with the copies that the throttle causes").isLessThan(slots * 3 / 2);
-        assertThat(rosterReads).isLessThan(7 * fleet.boxes().size());
     }
 
     @Test
@@ -112,17 +107,6 @@ class PowerCutTest extends Incident {
             boxes.forEach(box -> box.runOn(shared));
         });
         bringBack(fleet.boxes(), USUAL_BOOT);
-    }
-
-    private void countReads(BoxMachine box) {
-        box.process()
-                .trap(
-                        point -> {
-                            bindingReads += point.startsWith("get apps/") ? 1 : 0;
-                            rosterReads += point.equals("get roster") ? 1 : 0;
-                            return false;
-                        },
-                        () -> {});
     }
 
     private void itIsServedWithinTwelveSeconds() {
