@@ -197,6 +197,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 
 ## Measurements
 
+- [The container fleet at its limits, before and after](at-the-limits.md)
 - [What the fixes of 0.7.1 cost](costs-0.7.1.md)
 - [The release figures of 0.7.0](release-figures-0.7.0.md)
 - [The release figures of 0.6.0](release-figures-0.6.0.md)
