@@ -23,6 +23,15 @@ A reader who had not made these changes found each old check wrong, and no fault
 
 One lead is open. `BystandersUndisturbed` reports a waiting request that `volumes restore` cuts off, of the restored app itself, and nobody has found out whether the check or the box is wrong. `LateSaveTest.soDoesARestore` lets that request end first.
 
+## Changes that came with the work on speed
+
+An independent reader went through these too.
+
+- The simulator's `Operator` repeats a restore with `--source-is-gone` whenever it is refused for want of a sign of the fleet. So a campaign cannot see that such a refusal was needless.
+- The drill's new check `orphans_come_back` does not judge a container fleet that has lost the memory for its apps.
+- `CpuSharesTest` expects the new weights, and `OrphanStartsTest` has busier apps in its first places. The reader found both as strict.
+- `HarmfulAppTest` killed after 9 s in place of 22 for a while. That was undone, with [the change that needed it](bugs/innocent-app-waits-or-is-held-back.md).
+
 ## Tests whose set-up changed
 
 - The keeper's `LimitsTest` has a heap of 4 MiB, where it had 6.

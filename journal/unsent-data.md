@@ -16,4 +16,4 @@ The backlog would also cost two things.
 
 What it would gain is that a writer which holds a lock lets go of it sooner, and that an app can write more during an outage before its calls wait.
 
-It would also let a small box merge more [overwrites](volume-writes.md#overwrites-stay-in-memory), which now wait only in memory.
+A backlog of [overwrites](volume-writes.md#overwrites-stay-in-memory) in memory was tried, and showed that the bound is the hard part.

@@ -4,6 +4,7 @@
 Its 400,000 updates took 114 s, and Redis took 32 s to save 900 MB. The floors were computed as 7, 20 and 9 s, and the targets were 14, 40 and 18 s.
 
 **Result.** Redis meets its target. PostgreSQL misses both, and [the last section](#what-stands-in-the-way) says why. The two designs that remove trips each lose or tear a write, so files that are open for writing still have direct I/O.
+A third design kept overwrites in memory. It [lost an app's last record in a stop](bugs/kept-overwrites-outlast-a-stop.md), and was undone. Only the cheaper trips remain.
 
 Figures are from `python3 -m bench.databases`, with the store's reference profile, and with the store and the cache in memory. The box had one or four of 32 virtual cores, which other work loaded to between 35 and 205.
 So trust bytes and CPU over wall time, and compare only within a table. Each figure is one run, and every answer was checked.
@@ -17,7 +18,7 @@ So trust bytes and CPU over wall time, and compare only within a table. Each fig
 | Direct I/O, as before | 100 s | 63 s | 2,554 MB | 115 |
 | 1. Cached, and written through | 91 s | 45 s | 2,493 MB | 112 |
 | 2. The kernel's write-back | 88 s | 49 s | 2,481 MB | 203 |
-| **Direct I/O, with overwrites kept in memory** | 68 s | 26 s | 364 MB | 204 |
+| Direct I/O, with overwrites kept in memory | 68 s | 26 s | 364 MB | 204 |
 | 1, with overwrites kept in memory | 61 s | 20 s | 367 MB | 113 |
 
 The wrong guess was that trips cost most. On one core the uploads do. Write-back does not cut those while a mount may have only [32 MiB of dirty pages](bugs/mapped-writer-starves-replies.md).
@@ -43,6 +44,8 @@ A cached open also hides whether the file is mapped, so every reply of such an a
 **FUSE over io_uring was not tried.** It needs the module's `enable_uring`, which is a setting of the whole machine, and is off.
 
 ## Overwrites stay in memory
+
+23f2b45c has this design, and 76752347 removes it.
 
 While an app overwrites writes that nobody has waited for, their packs stay in the keeper's memory, and later writes change them in place. No root names such a pack, and every cut first makes objects of them all. So saves, gates and the quota are as before.
 
@@ -75,7 +78,7 @@ A trial that always polled took PostgreSQL's recovery from 77 s to 58, for 4 s m
 
 ## Before and after
 
-Both sides are f7ac69c4, with and without the changes above.
+Both sides are f7ac69c4, with and without the changes above. *After* includes the kept overwrites, to which the recovery owes most of its gain. [The manual](../docs/performance.md#volumes) has the figures without them.
 
 | | before | after | target |
 |---|---|---|---|
@@ -92,6 +95,7 @@ An earlier run of nearly the same code took 143 s for the updates and 86 s for t
 
 ## What stands in the way
 
+- **Uploads of what is overwritten next.** They take over half of the keeper's CPU in a recovery. To put them off needs a bound for the whole box, from a rate that is known to be fresh.
 - **Trips.** At 35 µs each, the recovery's 815,000 take 28 s, and the updates' 620,000 take 22. Only the kernel's cache removes them. A third of the recovery's are PostgreSQL's prefetches into a cache that direct I/O never reads, and the keeper cannot tell them from a mapping's reads.
 - **Cleaning** still runs meanwhile, and fetches and rewrites packs whose last pages the recovery is about to overwrite. To pause it would let stored bytes pass twice the live ones, and was not tried.
 - **Each commit must send its pages.** Rule 25 makes a commit wait for all that PostgreSQL has written, about 16 MB, and little of that is overwritten within one commit. So the updates upload 3.3 GB. The floor of 20 s counted none of this, and the mock-up that took 28 s left those pages in the kernel.
