@@ -7,20 +7,20 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 | subject | open | limits | closed |
 |---|---|---|---|
-| [Tests and tools](#tests-and-tools) | 0 | 0 | 34 |
-| [Volumes](#volumes) | 6 | 2 | 43 |
+| [Tests and tools](#tests-and-tools) | 0 | 0 | 36 |
+| [Volumes](#volumes) | 4 | 2 | 44 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
-| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 44 |
-| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 0 | 43 |
-| [Backups and damage](#backups-and-damage) | 5 | 5 | 100 |
+| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 45 |
+| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 0 | 44 |
+| [Backups and damage](#backups-and-damage) | 2 | 5 | 103 |
 | [Images and containers](#images-and-containers) | 5 | 0 | 56 |
-| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 2 | 0 | 45 |
-| [HTTP](#http) | 4 | 3 | 58 |
-| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 82 |
-| [Stores](#stores) | 3 | 3 | 20 |
+| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 1 | 0 | 46 |
+| [HTTP](#http) | 4 | 3 | 60 |
+| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 83 |
+| [Stores](#stores) | 3 | 3 | 21 |
 | [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 53 |
-| [Placement and starts](#placement-and-starts) | 8 | 0 | 62 |
-| [Leases and failover](#leases-and-failover) | 12 | 2 | 56 |
+| [Placement and starts](#placement-and-starts) | 9 | 0 | 64 |
+| [Leases and failover](#leases-and-failover) | 14 | 2 | 63 |
 
 ## Tests and tools
 
@@ -53,11 +53,13 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K37: a test of the heap failed on a busy machine](K37-heap-test-fails-on-a-busy-machine.md)
 - [K38 and K39: checks that were weaker than the promises](K38-checks-weaker-than-the-promises.md)
 - [K84: an app's blank lines are dropped](K84-logs-drop-blank-lines.md)
+- [X12: a box that exited in a drill left no trace](X12-box-that-exits-leaves-no-trace.md)
 - [An app that closes its port for five seconds is killed](app-that-relistens-in-5s-is-killed.md)
 - [Leads from the test of backups](leads-from-the-test-of-backups.md)
 - [Leads from the independent test of the guard in 0.6.0](leads-from-the-test-of-the-guard.md)
 - [libnftables aborted a process that was clearing up after many connections](nftables-aborts-at-a-high-descriptor.md)
 - [One app's refusal was given to other customers' calls](one-apps-refusal-is-given-to-its-neighbours.md)
+- [A run that was starved of a core was restarted as hung](starved-run-is-taken-for-hung.md)
 - [A test's box answered after it had been sent SIGSTOP](stop-signal-takes-effect-late-in-tests.md)
 - [The tests of upgrades failed on a busy machine](upgrade-tests-depend-on-a-short-lease.md)
 
@@ -66,8 +68,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [A full volume that is closed can drop out of `status`](full-closed-volume-leaves-status.md)
-- [A forgotten save goes unnoticed if its app has moved twice](late-mark-is-missed-after-a-second-move.md)
-- [Some losses of unsaved writes go unreported](loss-of-writes-goes-unreported.md)
 - [An app that keeps logging and sending over TCP outlasts its stop timeout](sender-over-tcp-outlasts-its-stop.md)
 - [A volume's opening that is only slow counts as a failed start](slow-opening-is-a-failed-start.md)
 - [A cache disk that stalls in a read hangs the keeper](stalled-read-hangs-the-keeper.md)
@@ -100,6 +100,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A job with a volume ran again after an outage](job-runs-again-after-an-outage.md)
 - [A keeper's death darkens an app for its stop timeout](keepers-death-darkens-an-app-for-its-stop-timeout.md)
 - [A box took volumes on a kernel that shows stale pages](kernel-shows-stale-pages.md)
+- [A forgotten save went unnoticed if its app had moved twice (fixed)](late-mark-is-missed-after-a-second-move.md)
 - [A lazy file lost writes that were synced](lazy-example-loses-synced-writes.md)
 - [A listing never ended while its entries were renamed](listing-never-ends.md)
 - [Stores into a mapping vanished beyond the quota](mapped-writes-past-the-quota-vanish.md)
@@ -234,6 +235,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K61: a raise during a ride repeats a generation](K61-raise-during-a-ride-repeats-a-generation.md)
 - [K64: an outage during `cluster move` delays a seal](K64-outage-in-a-move-delays-a-seal.md)
 - [K73: with witnesses, a lost site overruns the throttle (fixed)](K73-witnessed-lost-site-overruns-the-throttle.md)
+- [X21: an edge's stall made every witnessed box beat, and a lost site sealed healthy ones](X21-stalled-edge-makes-every-box-beat.md)
 - [An app that was resumed cannot wake in a ride (fixed)](resumed-app-cannot-wake-in-a-ride.md)
 
 ## Upgrades and changes of bucket
@@ -283,6 +285,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N12: a converted bucket keeps deleted apps' state](N12-converted-bucket-keeps-old-state.md)
 - [N14, N19, N34: 600 boxes on one starved machine](N14-starved-fleets.md)
 - [N28: an upgrade in place can lose a signal](N28-upgrade-loses-a-signal.md)
+- [Visitors waited a minute for a box of 0.7.0 that had no room](no-room.md)
 - [A box of 0.7.0 that started after a newer one made the machine a router](old-box-beside-a-new-one-makes-a-router.md)
 - [An image that 0.7.0 unpacked lost a nested folder that a link leads out](old-image-loses-a-linked-folder.md)
 - [Seed 82000038: `restore` gives up beside `cluster move`](seed-82000038-restore-gives-up-beside-a-cluster-move.md)
@@ -295,9 +298,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 - [G200: two recoveries of 600 boxes outlast the simulator's last check (open)](G200-two-recoveries-outlast-the-last-check.md)
 - [K56: a repeated `recover` doubts the bucket (open)](K56-repeated-recover-doubts-the-bucket.md)
-- [X8: a restore into an emptied former bucket makes a second fleet](X8-emptied-former-bucket.md)
-- [`apps set` starts an app whose restore was interrupted](set-starts-a-half-restored-app.md)
-- [A stale tag matches again after `recover` from an old disk](tag-repeats-after-recover.md)
 
 **Limits**
 
@@ -396,6 +396,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K44: a late create hides a lost binding](K44-late-create-hides-a-lost-binding.md)
 - [K60: `recover` drops the state of an app that was imported again](K60-recover-drops-an-app-imported-again.md)
 - [K65: an import after a restore makes empty apps](K65-import-after-a-restore-makes-empty-apps.md)
+- [X8: a restore into an emptied former bucket made a second fleet (fixed)](X8-emptied-former-bucket.md)
 - [A backup kept a failed deploy's writes](backup-keeps-a-failed-deploys-writes.md)
 - [A forgotten app starts a second copy](forgotten-app-starts-a-second-copy.md)
 - [An imported id let a second copy be restored](imported-id-lets-a-second-copy-be-restored.md)
@@ -406,9 +407,11 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An heir serves the files that a restore or an import has replaced (fixed)](restored-app-serves-the-replaced-files.md)
 - [The restore of a deleted app named an empty snapshot as its undo](revived-app-names-an-empty-undo.md)
 - [Seed 5033813: an import starts a forgotten app empty](seed-5033813-import-empties-a-forgotten-app.md)
+- [`apps set` started an app whose restore was interrupted (fixed)](set-starts-a-half-restored-app.md)
 - [A sign-up during a restore got another customer's app](sign-up-during-a-restore-gets-another-customers-app.md)
 - [A stale tag matched again after a restore](stale-tag-matches-after-a-restore.md)
 - [A suspension or a restore succeeded though its stop had lost writes](suspension-hides-a-loss-of-writes.md)
+- [A stale tag matched again after `recover` from an old disk (fixed)](tag-repeats-after-recover.md)
 
 ## Images and containers
 
@@ -483,7 +486,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 **Open**
 
-- [The request id of a failed deploy serves another kind of change](failed-deploys-id-serves-another-change.md)
 - [A job's deploy holds its app until the job ends (open)](hung-jobs-deploy-holds-its-app.md)
 
 **Closed**
@@ -526,6 +528,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A deploy took a fallback's folder away](deploy-takes-a-fallbacks-folder-away.md)
 - [`apps exec` ran the job, and not the command](exec-runs-the-job-and-not-the-command.md)
 - [A failed deploy did not say that an earlier try's writes stay](failed-deploy-does-not-say-that-writes-stay.md)
+- [The request id of a failed deploy served another kind of change (fixed)](failed-deploys-id-serves-another-change.md)
 - [A fallback ran without its own folder](fallback-runs-without-its-folder.md)
 - [A job that had finished ran again after a move or a drain](job-runs-again-after-a-move.md)
 - [A job ran for a time that it should have skipped](move-runs-a-time-that-was-skipped.md)
@@ -606,8 +609,10 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N24: a path that loses only large packets hung a box's requests](N24-narrow-path-hangs-requests.md)
 - [A node whose standard streams are closed has its own files in their place](closed-streams-become-the-programs-files.md)
 - [An app's 202 left after the app had died without the upload](dead-apps-202-is-sent-after-its-death.md)
+- [Overwrites that waited in memory outlasted a stop and a reply](kept-overwrites-outlast-a-stop.md)
 - [A program that rewrites a mapped file made replies fail on a slow link](mapped-writer-starves-replies.md)
 - [A reply overtook stores into a mapped file](reply-overtakes-a-mapped-store.md)
+- [A start no longer counted against the reply timeout](reply-timeout.md)
 - [Over a slow link, nothing was ever saved](slow-link-saves-nothing.md)
 
 ## Hostnames, commands and the API
@@ -702,6 +707,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A command of `apps exec` is killed for input that it left unread](exec-is-killed-for-input-that-it-left.md)
 - [`apps exec` loses a variable to a flag of its command](exec-loses-a-variable-to-its-commands-flag.md)
 - [`apps exec` of a missing program looks like a call that was cut off](exec-of-a-typo-looks-cut-off.md)
+- [An import failed for the loss that it cured (fixed)](import-fails-for-the-loss-that-it-cures.md)
 - [An import under a used request id was confirmed, and dropped](import-with-a-used-id-is-confirmed-and-dropped.md)
 - [The repeat of an interrupted import imported again](repeated-import-acts-twice.md)
 - [Usage misses an import into a sleeping app (fixed)](usage-misses-an-import.md)
@@ -741,6 +747,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K7: `init` on an emptied bucket started generations at 1 again](K7-init-restarts-generations.md)
 - [K13: two fleets on one machine killed each other's apps](K13-two-fleets-kill-each-others-apps.md)
 - [K85: two `up` that start together may share a store](K85-two-local-fleets-share-a-store.md)
+- [N14: a store that had fallen behind was buried under handshakes](N14-slow-store-is-buried-under-handshakes.md)
 - [Seed 93108172: a store's old disk is served, because it has another cluster id (fixed)](seed-93108172-old-disk-has-another-id.md)
 
 ## Stopping and isolating apps
@@ -825,6 +832,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K71, N22: an app of unknown size outgrows a full box (partly open)](K71-unmeasured-app-outgrows-a-full-box.md)
 - [N16: a slow harmful app is never held back (open)](N16-slow-harmful-app-is-never-held-back.md)
 - [N27: after a lost site, apps that would just fit are refused (open)](N27-apps-that-would-just-fit-are-refused.md)
+- [A box whose agent is the bottleneck refuses late (open)](overloaded-agent-refuses-late.md)
 - [A warden that slept doubts a dead box's beat after a move (open)](seed-92003490-sleeper-doubts-a-beat-after-a-move.md)
 
 **Closed**
@@ -891,6 +899,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [The SQLite example's prepare step held up a drain](example-prepare-holds-a-drain.md)
 - [A late last save held its app's visitors without end](late-save-holds-visitors-for-ever.md)
 - [The logs hide a gap after a change of pool](logs-hide-a-gap-after-a-change-of-pool.md)
+- [A moved app's start starved among busy apps (fixed)](moved-app-starves-among-busy-ones.md)
+- [A pending move cost an orphan its early run](pending-move-costs-the-early-run.md)
 
 ## Leases and failover
 
@@ -905,9 +915,11 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K72: a huge fleet with no edge congests the bucket (open)](K72-huge-fleet-with-no-edge-congests-the-bucket.md)
 - [N23: a commit that hangs on one key keeps its slot (partly open)](N23-one-key-hangs.md)
 - [X6: a mistyped `--app` makes a new app](X6-mistyped-app-is-made.md)
+- [X20: a fleet takes 17 to 26 s to serve after a power cut (open)](X20-power-cut-is-slow.md)
 - [A write lease on a mapped file kills the app](file-lease-kills-a-mapped-app.md)
 - [Heirs that die in turn on a long lease miss the 60 s (narrowed)](heirs-die-in-turn-on-a-long-lease.md)
-- [An app that has only just started does not start early (open)](young-run-does-not-start-early.md)
+- [Some losses of unsaved writes go unreported](loss-of-writes-goes-unreported.md)
+- [An app that has only just started does not start early (partly open)](young-run-does-not-start-early.md)
 
 **Limits**
 
@@ -969,6 +981,13 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K59: a read that was sent again is called refused](K59-resent-read-is-called-refused.md)
 - [K62: a stand-in keeps a slot whose apps it may not run](K62-stand-in-keeps-a-slot-dark.md)
 - [K80: a box bills for time without its lease](K80-box-bills-without-its-lease.md)
+- [The busiest box inherited the second busiest app](busiest-box-inherits-a-busy-app.md)
+- [The busiest orphan waited behind quiet ones](busiest-orphan-misses-its-early-run.md)
 - [A box that is cut off keeps its apps' database locks](cut-off-box-keeps-its-database-locks.md)
 - [A dead link takes working connections with it](dead-link-takes-working-connections.md)
+- [An heir was called slow for its orphans, and their starts were thrown away](heir-is-called-slow.md)
+- [Three chance deaths in a small fleet left an innocent app dark](innocent-app-waits-or-is-held-back.md)
+- [A box that one hot app had saturated was never relieved](saturated-box-is-never-relieved.md)
 - [Writes that were seen vanished with their new folder](seen-writes-in-a-new-folder-vanish.md)
+- [One refusal kept an app's line narrow for good](stuck-room.md)
+- [The visitors who wait for an orphan kept it from starting](visitors-starve-the-start.md)
