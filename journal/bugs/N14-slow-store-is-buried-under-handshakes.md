@@ -12,6 +12,6 @@ So every late reply cost the store a handshake, which is its dearest work, and m
 One that accepts connections and answers no handshake gets them ever more seldom (`Handshakes`). [The options and figures](../under-strain.md#a-store-that-is-short-of-cpu).
 
 **Cost.** If a proxy accepts connections throughout an outage of over 5.5 s, and never passes them on, a box finds the store again up to 2 s after its return, where it took 0.5 s. A node that has no beat to send takes up to 8 s.
-For 10 s after a slow handshake, connections that a gateway has dropped are found one by one.
+For 10 s after a slow handshake, connections that a gateway has dropped are found one by one. As first written, this fix [could cost a lease](one-slow-handshake-lapses-a-lease.md).
 
 **Tests.** `HandshakesTest`, `CopiesTest.oneToAStoreThatIsSlowWithHandshakesKeepsItsConnection` and `TlsTest.aHandshakeGoesOnThoughItsCallIsGivenUp`.

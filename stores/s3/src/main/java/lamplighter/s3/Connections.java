@@ -115,6 +115,7 @@ final class Connections {
                 unanswered++;
                 var call = new Call(found.getNow(), request, urgent, reply);
                 if (urgent) {
+                    handshakes.beatSent();
                     waiting.putFirst(reply, call);
                 } else {
                     waiting.putLast(reply, call);
@@ -123,6 +124,9 @@ final class Connections {
                 var _ = reply.addListener(_ -> {
                     unanswered--;
                     waiting.remove(reply);
+                    if (urgent && reply.isSuccess() && reply.getNow().isVerdict()) {
+                        handshakes.beatAnswered();
+                    }
                     if (tls != null && reply.isSuccess() && reply.getNow().isServerFault()) {
                         replace(health.bestFirst(found.getNow()).getFirst());
                     }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A handshake is also the dearest thing that a store does, so each one puts a store that is short of CPU further behind. One that has
  * been {@linkplain #isStoreSlow slow} with them gets one at a time. One that accepts connections and answers no handshake gets them ever more seldom.
+ *
+ * <p>Neither may cost a lease. An outage looks the same from here, and may have taken every connection with it. So each of a
+ * beat's last copies may open one at once, whatever the store has seemed to be.
  */
 final class Handshakes {
     private static final int PARTS_OF_THREAD = 3;
@@ -32,6 +35,11 @@ final class Handshakes {
     /** From then on. It is less than the grace that a warden gives once the store is back. */
     private static final Duration GAP_FOR_A_BEAT = Duration.ofSeconds(2);
 
+    /** Counted from a beat's first copy. An outage that a usual lease outlasts has ended before the last one is sent. */
+    private static final Duration LAST_COPIES_FROM = Duration.ofSeconds(4);
+
+    private static final Duration LAST_COPIES_UNTIL = Duration.ofSeconds(6);
+
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
     /** Longer than a call lasts. The store does the work of one that was given up, too. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -44,6 +52,11 @@ final class Handshakes {
     /** When the store accepted the first connection since it last answered a handshake. */
     private @Nullable Long unansweredSince;
 
+    /** When the first urgent call was made since the store last answered one. */
+    private @Nullable Long beatingSince;
+    /** One of a beat's last copies has been sent, and no connection has been opened since. */
+    private boolean owedToBeat;
+
     private long lastAccepted;
     private long quickestNanos = Copies.STALLED.toNanos();
     private long lastTookNanos;
@@ -55,6 +68,7 @@ final class Handshakes {
         this.measured = measured;
         lastBegan = ticker.nanoTime() - Duration.ofHours(1).toNanos();
         lastButOneBegan = lastBegan;
+        lastEnded = lastBegan;
     }
 
     /** Not above zero if one may begin now. An urgent one does not wait for the thread. */
@@ -68,13 +82,35 @@ final class Handshakes {
         } else if (silent > LEASE_IS_LOST_AFTER.toNanos()) {
             gap = Math.max(gap, GAP_FOR_A_BEAT.toNanos());
         }
-        return gap == 0 ? forThread : Math.max(forThread, lastAccepted + Math.min(gap, LONGEST_GAP.toNanos()) - now);
+        Duration longest = urgent && beatOverdueNanos() >= LAST_COPIES_UNTIL.toNanos() ? GAP_FOR_A_BEAT : LONGEST_GAP;
+        return gap == 0 || (urgent && owedToBeat)
+                ? forThread
+                : Math.max(forThread, lastAccepted + Math.min(gap, longest.toNanos()) - now);
+    }
+
+    /** Also for each copy. */
+    void beatSent() {
+        beatingSince = beatingSince == null ? ticker.nanoTime() : beatingSince;
+        long overdue = beatOverdueNanos();
+        owedToBeat = overdue >= LAST_COPIES_FROM.toNanos() && overdue < LAST_COPIES_UNTIL.toNanos();
+    }
+
+    void beatAnswered() {
+        beatingSince = null;
+        owedToBeat = false;
+    }
+
+    private long beatOverdueNanos() {
+        return beatingSince == null ? 0 : ticker.nanoTime() - beatingSince;
     }
 
     /** Whether the last handshake took as long as a stall, and yet was answered. A late reply is then no sign that its connection is dead. */
     boolean isStoreSlow() {
-        return lastTookNanos > Copies.STALLED.toNanos() + 2 * quickestNanos
-                && ticker.nanoTime() - lastEnded < SLOWNESS_REMEMBERED.toNanos();
+        return wasLastSlow() && ticker.nanoTime() - lastEnded < SLOWNESS_REMEMBERED.toNanos();
+    }
+
+    private boolean wasLastSlow() {
+        return lastTookNanos > Copies.STALLED.toNanos() + 2 * quickestNanos;
     }
 
     /** Returns the time. */
@@ -84,11 +120,13 @@ final class Handshakes {
         return lastAccepted;
     }
 
-    /** The store has finished the handshake that it accepted then. */
+    /** The store has finished the handshake that it accepted then. If it was prompt with another meanwhile, any delay was that connection's own. */
     void finished(long acceptedAt) {
-        lastEnded = ticker.nanoTime();
-        lastTookNanos = lastEnded - acceptedAt;
-        quickestNanos = Math.min(quickestNanos, lastTookNanos);
+        if (wasLastSlow() || lastEnded - acceptedAt <= 0) {
+            lastEnded = ticker.nanoTime();
+            lastTookNanos = lastEnded - acceptedAt;
+            quickestNanos = Math.min(quickestNanos, lastTookNanos);
+        }
         answered();
     }
 
@@ -99,6 +137,7 @@ final class Handshakes {
 
     /** Also for one that did not wait for its turn. */
     void began() {
+        owedToBeat = false;
         lastButOneBegan = lastBegan;
         lastBegan = ticker.nanoTime();
     }

@@ -37,7 +37,10 @@ class HandshakesTest {
     void aStoreThatHasBecomeSlowWithThemGetsOneAtATime() {
         shakeHandsIn(20);
         shakeHandsIn(3000);
-        assertThat(beatsThatConnect(12)).isEqualTo(2);
+        for (int beat = 0; beat < 2; beat++) {
+            assertThat(beatsThatConnect(6)).isEqualTo(1);
+            handshakes.beatAnswered();
+        }
 
         shakeHandsIn(20);
         assertThat(beatsThatConnect(12)).isEqualTo(12);
@@ -49,16 +52,63 @@ class HandshakesTest {
         assertThat(handshakes.isStoreSlow()).isFalse();
     }
 
+    @Test
+    void oneThatIsSlowWhileAnotherIsPromptDoesNotMakeTheStoreSlow() {
+        shakeHandsIn(20);
+        long unlucky = handshakes.accepted();
+        ticker.advance(500, MILLISECONDS);
+        shakeHandsIn(20);
+        ticker.advance(2500, MILLISECONDS);
+        handshakes.finished(unlucky);
+
+        assertThat(handshakes.isStoreSlow()).isFalse();
+        assertThat(beatsThatConnect(12)).isEqualTo(12);
+    }
+
+    @Test
+    void severalThatAreSlowTogetherMakeTheStoreSlow() {
+        shakeHandsIn(20);
+        long first = handshakes.accepted();
+        shakeHandsIn(2000);
+        handshakes.finished(first);
+
+        assertThat(handshakes.isStoreSlow()).isTrue();
+    }
+
+    @Test
+    void aBeatGetsItsLastTriesThoughTheStoreWasSlow() {
+        shakeHandsIn(20);
+        for (int outage = 0; outage < 2; outage++) {
+            shakeHandsIn(8000);
+            assertThat(beatsThatConnect(8)).as("in the first 4 s").isEqualTo(1);
+            assertThat(beatsThatConnect(4)).as("as the lease ends").isEqualTo(4);
+            assertThat(handshakes.nanosUntilTurn(true)).as("for earlier copies").isPositive();
+            assertThat(handshakes.nanosUntilTurn(false)).isPositive();
+            assertThat(beatsThatConnect(8)).as("within a warden's grace").isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aBeatGetsItsLastTriesThoughAHandshakeWasLostLongAgo() {
+        var _ = handshakes.accepted();
+        ticker.advance(60_000, MILLISECONDS);
+
+        var _ = beatsThatConnect(8);
+        assertThat(beatsThatConnect(4)).isEqualTo(4);
+    }
+
     private void shakeHandsIn(int millis) {
         long acceptedAt = handshakes.accepted();
         ticker.advance(millis, MILLISECONDS);
         handshakes.finished(acceptedAt);
+        handshakes.beatAnswered();
     }
 
-    /** Of so many, half a second apart. */
+    /** Of so many copies of one beat, half a second apart. */
     private int beatsThatConnect(int copies) {
         int connected = 0;
         for (int copy = 0; copy < copies; copy++) {
+            handshakes.beatSent();
             if (handshakes.nanosUntilTurn(true) <= 0) {
                 handshakes.began();
                 var _ = handshakes.accepted();
