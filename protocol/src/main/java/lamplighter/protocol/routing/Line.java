@@ -2,6 +2,7 @@ package lamplighter.protocol.routing;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -42,7 +43,7 @@ final class Line {
     private enum State {
         IDLE,
         QUEUED,
-        /** It has been let go, and counts against the window until its answer begins. */
+        /** It has been let go, and counts against the window until its answer begins or it is overtaken. */
         ON_ITS_TURN,
         SEATED,
         /** At the box, with no turn. */
@@ -64,6 +65,9 @@ final class Line {
     private final TreeSet<Ticket> queue =
             new TreeSet<>(Comparator.<Ticket, LocalTick>comparing(ticket -> ticket.arrived)
                     .thenComparingLong(ticket -> ticket.number));
+
+    /** The turns that count against the window, oldest first. */
+    private final LinkedHashSet<Ticket> inWindow = new LinkedHashSet<>();
 
     private final Resends resends = new Resends();
     private Pace pace = Pace.FLOWING;
@@ -102,6 +106,7 @@ final class Line {
         private final Scheduler scheduler;
         private final Runnable called;
         private State state = State.IDLE;
+        private LocalTick letGoAt = LocalTick.LONG_AGO;
         private boolean hasWaited;
         private boolean awaitedOwner;
         private boolean outlastsNoRoom;
@@ -159,6 +164,7 @@ final class Line {
             } else if ((hasWaited || awaitedOwner)
                     ? queue.isEmpty() && mayLetOneGo(now)
                     : lines.hasRoom(key, open, now)) {
+                letGoAt = now;
                 become((hasWaited || awaitedOwner) ? State.ON_ITS_TURN : State.OPEN);
                 return Verdict.GO;
             } else if (pace == Pace.FLOWING && !waitsForRoom && !hasWaited) {
@@ -236,8 +242,11 @@ final class Line {
                 since = now;
                 window = new Window(now);
                 untold = 0;
-            } else if (state == State.ON_ITS_TURN && window != null) {
+            } else if (window != null && inWindow.contains(this)) {
                 window.answered(now);
+                while (!inWindow.isEmpty() && Window.overtakes(letGoAt, inWindow.getFirst().letGoAt)) {
+                    inWindow.removeFirst();
+                }
             }
             become(next);
             advance(now);
@@ -317,7 +326,10 @@ final class Line {
                     var _ = change > 0 ? queue.add(this) : queue.remove(this);
                 }
                 case ON_ITS_TURN, SEATED, OPEN -> {
-                    turns += state == State.ON_ITS_TURN ? change : 0;
+                    if (state == State.ON_ITS_TURN) {
+                        turns += change;
+                        var _ = change > 0 ? inWindow.add(this) : inWindow.remove(this);
+                    }
                     seated += state == State.SEATED ? change : 0;
                     open += change;
                     lines.countOpen(key, change);
@@ -345,7 +357,7 @@ final class Line {
             // A box of 0.7.0 does not say when its app gets a request. If it gives none back, ever more are sent.
             return turns + 1 <= StrictMath.pow(2, Spans.seconds(now.since(nextPoll())) / Spans.seconds(POLL));
         }
-        return (window == null || turns + 1 <= window.widthAt(now, queue.size()))
+        return (window == null || inWindow.size() + 1 <= window.widthAt(now, queue.size()))
                 && (lastCeiling == null || lastCeiling.admitsBacklog(turns, now))
                 && lines.hasRoom(key, open, now);
     }
@@ -358,7 +370,9 @@ final class Line {
         endCatchingUp(now);
         while (!queue.isEmpty() && mayLetOneGo(now)) {
             // One that asks about a start may be kept for long, and the newest has the most time left.
-            (pace == Pace.STARTING ? queue.last() : queue.first()).call(State.ON_ITS_TURN);
+            Ticket next = pace == Pace.STARTING ? queue.last() : queue.first();
+            next.letGoAt = now;
+            next.call(State.ON_ITS_TURN);
         }
         if (queue.isEmpty()) {
             return;

@@ -19,6 +19,8 @@ final class Window {
     private static final double LEAST_PER_SILENT_SECOND = 40;
     private static final Duration SILENCE = Duration.ofMillis(100);
 
+    private static final Duration OVERTAKEN_BY = Duration.ofMillis(250);
+
     private final LocalTick openedAt;
     private LocalTick answeredAt;
     private LocalTick widenedUntil;
@@ -29,6 +31,11 @@ final class Window {
         openedAt = now;
         answeredAt = now;
         widenedUntil = now;
+    }
+
+    /** A busy box answers roughly in order. A request that a much later one has overtaken waits for its app, and no longer counts. */
+    static boolean overtakes(LocalTick answeredWasLetGo, LocalTick otherWasLetGo) {
+        return otherWasLetGo.plus(OVERTAKEN_BY).isBefore(answeredWasLetGo);
     }
 
     void answered(LocalTick now) {

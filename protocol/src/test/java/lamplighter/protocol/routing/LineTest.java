@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.time.Scheduler;
+import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.link.Refusal;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class LineTest {
     private @Nullable Refusal turnsAwayFor;
     private boolean saysWhenDelivered = true;
     private Duration answersIn = ofMillis(2);
+    private boolean answersVary;
     private int places = Integer.MAX_VALUE;
     private int atTheApp;
     private int mostAtTheApp;
@@ -70,6 +72,20 @@ class LineTest {
         world.runFor(ofSeconds(2));
 
         assertThat(delivered).hasSize(2000).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, 2000", "900, 8000", "2000, 16000"})
+    void norDoAnswersThatTrickleIn(int count, int slowestMillis) {
+        answersIn = ofMillis(slowestMillis);
+        answersVary = true;
+        awaitNewOwner(count);
+        world.runFor(ofSeconds(3));
+
+        start();
+        world.runFor(ofSeconds(11));
+
+        assertThat(delivered.size()).isEqualTo(count);
     }
 
     /** To send more would only take connections, whose handshakes make the box slower yet. */
@@ -383,7 +399,8 @@ class LineTest {
                 if (saysWhenDelivered && newlyWaiting() != null) {
                     noteReply(null);
                 }
-                clock.after(answersIn, () -> {
+                double share = answersVary ? delivered.size() * 0.618 % 1 : 1;
+                clock.after(Spans.times(answersIn, share), () -> {
                     atTheApp--;
                     isServed = true;
                     noteReply(null);
