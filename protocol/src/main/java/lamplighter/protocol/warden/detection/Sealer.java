@@ -59,6 +59,9 @@ public final class Sealer {
             if (member != null && observed.isRead() && observed.beat() == null) {
                 barUnreadable(observed, member);
             } else if (age != null && !Beat.signalsSeal(observed.signal)) {
+                if (hasDoubtfulLease(observed, now) && context.elapsed(observed.unansweringAt, deference)) {
+                    scanner.read(observed);
+                }
                 bookEndOfRide(observed, age, member);
                 switch (SealRule.decide(evidence(observed, age), grace, deference, now)) {
                     case SealRule.Wait(LocalTick until) ->
@@ -79,6 +82,16 @@ public final class Sealer {
             }
         }
         return next;
+    }
+
+    /**
+     * A throttled warden takes an unread beat to state a long lease, as its own does, and so waits long for the next. But the box may
+     * not have been throttled. If an edge finds it silent, the read that its seal needs anyway is made at once.
+     */
+    private boolean hasDoubtfulLease(ObservedBeat observed, LocalTick now) {
+        return observed.isUnanswering()
+                && !observed.isRead()
+                && context.bucketHealth().throttling(now);
     }
 
     /** A strained bucket's deadlines have no room for turns. */
