@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import lamplighter.simulator.fleet.BoxMachine;
+import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import lamplighter.simulator.incident.PeakFleet.Failover;
 import lamplighter.simulator.load.LoadSpec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One container has over a fifth of the traffic. The fleet's peak is where that one fills a core. */
 class DeathsAtThePeakTest {
@@ -45,6 +47,23 @@ class DeathsAtThePeakTest {
                 60);
 
         harmsNobody(lost, 2.25);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/X11-orphans-are-slow-on-full-boxes.md", withExceptions = Gap.class)
+    void aPoolIsLostAtFourFifthsOfThePeak() {
+        var peak = new PeakFleet(seed, FOUR_FIFTHS);
+        String pool = peak.boxOf(0).pool();
+
+        Failover lost = peak.lose(
+                peak.fleet.boxes().stream()
+                        .filter(box -> box.pool().equals(pool))
+                        .toList(),
+                60);
+
+        if (lost.last() >= 1.5 * lost.limit() || lost.failed() > 0) {
+            throw new Gap("every orphan is back within 1.5 times the limit, and no bystander's request fails");
+        }
     }
 
     private static void harmsNobody(Failover failover, double timesTheLimit) {
