@@ -10,7 +10,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Tests and tools](#tests-and-tools) | 0 | 0 | 36 |
 | [Volumes](#volumes) | 4 | 2 | 44 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
-| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 45 |
+| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 46 |
 | [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 0 | 44 |
 | [Backups and damage](#backups-and-damage) | 2 | 5 | 103 |
 | [Images and containers](#images-and-containers) | 5 | 0 | 56 |
@@ -20,7 +20,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Stores](#stores) | 3 | 3 | 21 |
 | [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 53 |
 | [Placement and starts](#placement-and-starts) | 9 | 0 | 64 |
-| [Leases and failover](#leases-and-failover) | 14 | 2 | 63 |
+| [Leases and failover](#leases-and-failover) | 15 | 2 | 65 |
 
 ## Tests and tools
 
@@ -236,6 +236,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K64: an outage during `cluster move` delays a seal](K64-outage-in-a-move-delays-a-seal.md)
 - [K73: with witnesses, a lost site overruns the throttle (fixed)](K73-witnessed-lost-site-overruns-the-throttle.md)
 - [X21: an edge's stall made every witnessed box beat, and a lost site sealed healthy ones](X21-stalled-edge-makes-every-box-beat.md)
+- [One slow handshake made the next short outage lapse a lease](one-slow-handshake-lapses-a-lease.md)
 - [An app that was resumed cannot wake in a ride (fixed)](resumed-app-cannot-wake-in-a-ride.md)
 
 ## Upgrades and changes of bucket
@@ -915,6 +916,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K72: a huge fleet with no edge congests the bucket (open)](K72-huge-fleet-with-no-edge-congests-the-bucket.md)
 - [N23: a commit that hangs on one key keeps its slot (partly open)](N23-one-key-hangs.md)
 - [X6: a mistyped `--app` makes a new app](X6-mistyped-app-is-made.md)
+- [X10 and X11: orphans are slow to come back on full boxes (open)](X11-orphans-are-slow-on-full-boxes.md)
 - [X20: a fleet takes 17 to 26 s to serve after a power cut (open)](X20-power-cut-is-slow.md)
 - [A write lease on a mapped file kills the app](file-lease-kills-a-mapped-app.md)
 - [Heirs that die in turn on a long lease miss the 60 s (narrowed)](heirs-die-in-turn-on-a-long-lease.md)
@@ -988,6 +990,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An heir was called slow for its orphans, and their starts were thrown away](heir-is-called-slow.md)
 - [Three chance deaths in a small fleet left an innocent app dark](innocent-app-waits-or-is-held-back.md)
 - [A box that one hot app had saturated was never relieved](saturated-box-is-never-relieved.md)
+- [A throttled warden sealed a dead box 2 s late (fixed, where an edge finds the box silent)](seal-is-late-in-a-storm-of-saves.md)
 - [Writes that were seen vanished with their new folder](seen-writes-in-a-new-folder-vanish.md)
+- [A slow app's backlog took far longer than ten seconds](slow-backlog.md)
 - [One refusal kept an app's line narrow for good](stuck-room.md)
 - [The visitors who wait for an orphan kept it from starting](visitors-starve-the-start.md)
