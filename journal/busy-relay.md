@@ -1,6 +1,6 @@
 # A busy box's relay, and the optimising compiler
 
-In 0.7.1, [the optimising compiler is on](giving-the-core-back.md). This page is about 0.7.0.
+This page is about 0.7.0. The optimising compiler was [tried again for 0.7.1](giving-the-core-back.md#the-optimising-compiler), and lost again.
 
 **The target is missed: with the shipped flags a box relays at 0.25 to 0.29 of nginx's rate, not 0.65.** With the optimising compiler it reaches about 0.7.
 That stays off, because the same target asks that a quiet agent stay as cheap as it is, and no way was found to have both.

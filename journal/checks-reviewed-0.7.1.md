@@ -30,6 +30,7 @@ An independent reader went through these too.
 - The simulator's `Operator` repeats a restore with `--source-is-gone` whenever it is refused for want of a sign of the fleet. So a campaign cannot see that such a refusal was needless.
 - The drill's new check `orphans_come_back` does not judge a container fleet that has lost the memory for its apps.
 - `CpuSharesTest` expects the new weights, and `OrphanStartsTest` has busier apps in its first places. The reader found both as strict.
+- `HandshakesTest.aStoreThatHasBecomeSlowWithThemGetsOneAtATime` allowed two connections for one beat that went unanswered for 6 s, which was [a bug](bugs/one-slow-handshake-lapses-a-lease.md). It now allows one for each of two beats. Another reader found that as strict.
 - `HarmfulAppTest` killed after 9 s in place of 22 for a while. That was undone, with [the change that needed it](bugs/innocent-app-waits-or-is-held-back.md).
 
 ## Tests whose set-up changed

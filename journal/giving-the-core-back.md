@@ -44,6 +44,9 @@ The meter also reads each file once in a round, which took it from 5.4 to 4.7 ms
 
 ## The optimising compiler
 
+**It lost.** 1c8e41b4 turns it on, with the last row's flags, and 58dcac0e turns it off again. [On thirty machines](at-the-limits.md), where many heirs are young, the agent took 18% of an heir's core with it and 14% without,
+and dark times were longer both at light load and at the peak. The busiest apps lost fewer requests. The trials below led to it.
+
 [Earlier trials](busy-relay.md) asked for a setting that costs a quiet box nothing. There is none, but the cost can be aimed.
 All but the first row also inline less, and compile branches that were never taken.
 
@@ -53,7 +56,7 @@ All but the first row also inline less, and compile branches that were never tak
 | The JVM's thresholds | 0.73 | 31, 28, 36 | 24 to 25 + 3 to 5 | 3.5 to 3.6 | 72 to 74 |
 | After 15,000 calls | | 40, 40 | 26 to 30 + 10 | 2.8 to 3.3 | 69 to 76 |
 | After 50,000 calls, with no profiles | 0.29 | | | | |
-| **The relay's packages after 5,000 calls, and the rest after 25,000** | **0.63** | 39, 36 | 24 + 2 to 3 | 3.1 | 70 to 71 |
+| The relay's packages after 5,000 calls, and the rest after 25,000 | 0.63 | 39, 36 | 24 + 2 to 3 | 3.1 | 70 to 71 |
 
 The times in seconds scatter with how many starts the queue lets run at once. The shares do not, so they decided.
 
