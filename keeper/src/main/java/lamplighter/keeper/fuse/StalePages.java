@@ -91,7 +91,11 @@ public final class StalePages implements Loop.Source {
                 }
                 return seen.equals("old");
             } finally {
-                loop.execute(probe.device::close);
+                loop.execute(() -> {
+                    // First, since the descriptor's number may be another's at once.
+                    loop.unwatch(probe);
+                    probe.device.close();
+                });
             }
         } finally {
             loop.execute(loop::stop);
