@@ -7,7 +7,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 | subject | open | limits | closed |
 |---|---|---|---|
-| [Tests and tools](#tests-and-tools) | 0 | 0 | 36 |
+| [Tests and tools](#tests-and-tools) | 0 | 0 | 37 |
 | [Volumes](#volumes) | 4 | 2 | 44 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
 | [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 46 |
@@ -61,6 +61,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [One app's refusal was given to other customers' calls](one-apps-refusal-is-given-to-its-neighbours.md)
 - [A run that was starved of a core was restarted as hung](starved-run-is-taken-for-hung.md)
 - [A test's box answered after it had been sent SIGSTOP](stop-signal-takes-effect-late-in-tests.md)
+- [The trial mount's loop read from a descriptor that was no longer its own](trial-mount-reads-anothers-descriptor.md)
 - [The tests of upgrades failed on a busy machine](upgrade-tests-depend-on-a-short-lease.md)
 
 ## Volumes
