@@ -52,7 +52,7 @@ The limit is [that of `bench.phases`](where-the-time-goes.md#the-method). It giv
 No run broke a promise or sealed a healthy box, and every orphan came back. Each read 435 to 438 of the 450 databases through and found them whole; its time ran out for the rest.
 
 **Why the last were last.** At the peak they had more work. Their heirs' cores were full, with two to six starts beside their serving, and often a layer to unpack. The agent still takes 30% of such a core.
-The longest after is one app whose first answer came 66 s after its claim. Its heir died before it had saved a write, and it moved again.
+The longest after is a Node-RED whose start took 66 s on its heir, against 2 s alone; why was not traced. That heir then died before the app had saved a write.
 Nearly all of the bystanders' failures were the two busiest apps'. Each fills most of its core alone, and gets `overloaded` whenever its box also starts an orphan or loses time to steal.
 The drill's own app crashed twice under that load, with status 139, which cost 743 requests in the last column. It detached each thread after starting it, which is a known race in glibc. It no longer does, but these runs had the old one.
 
@@ -77,8 +77,9 @@ In the third row the two busiest apps' boxes refused requests before any death, 
 | f44ca786 | 10; 103% | 23.6; 97 | never; 26.8 | 2,695 |
 | 8ff4acac | 10; 103% | 27.5; 121 | never; 29.6 | 6,803 |
 | 362cb61b | 7; 90% | 18.9; 45 | 47.6; 23.3 | 2 |
+| 58dcac0e | 7; 90% | 15.9; 41 | 70.0; 21.0 | 12 |
 
-So where the apps fit it takes twice the floor, against a target of 1.5 times. The heirs computed for 88% of the time, and starts had only 45: the agent took 20, and the keeper 13. 0.7.0 was not run with seven.
+So where the apps fit, 99% are back in twice the floor, and the last in 2.0 and 3.3 times, against a target of 1.5. In the third row the heirs computed for 88% of the time, and starts had only 45: the agent took 20, and the keeper 13. 0.7.0 was not run with seven.
 
 ## In turn with 0.7.0, on one machine
 
@@ -108,7 +109,7 @@ The next two failed while they filled the databases. They followed the run that 
 | Deaths at the peak, within twice the limit, with no bystander's failure | 2.1 and 2.7 times; 35,851 and 11,388 failures | Heirs are 73% busy and the last ones full. Our three processes take 31% of the core beside the starts' 33. Placement cannot see a slow VM. One miss in five lacks an image. |
 | `visitors-starve-the-start` in 27 s | 36 s at best in turn; 47 s with apps that answer in 500 ms | The relay takes [a third of the heir's core](giving-the-core-back.md#the-optimising-compiler), with a connection for each request. |
 | A box at twice its peak serves 80%, and is well in 10 s | [Met,](waiting-at-the-edge.md) but 69% just after a move | An overloaded edge still serves a tenth. |
-| A lost pool in 1.5 times the floor | 2.0 times | Starts get under half of the heirs' cores. |
+| A lost pool in 1.5 times the floor | 2.0 and 3.3 times | Starts get under half of the heirs' cores. |
 | PostgreSQL recovers in 14 s, and updates in 40 | 64 and 102 s | [Trips to the keeper, and uploads of what is overwritten.](volume-writes.md#what-stands-in-the-way) Redis meets its 18 s. |
 | Cold reads at half of what the link allows | A third | [The CPU for each fetched byte.](filling-a-volume.md) |
 | The relay at 0.65 of nginx | 0.27 | The optimising compiler gives 0.63, and slows failovers. |
