@@ -284,7 +284,7 @@ class UploadTest {
     }
 
     @Test
-    void anAppThatStreamsEventsInReplyToASmallUploadLearnsThatTheVisitorHasLeft() throws Exception {
+    void anAppThatStreamsMuchInReplyToASmallUploadLearnsThatTheVisitorHasLeft() throws Exception {
         var _ = awaitDeliveriesForEver();
         var client = chain.client().send("POST / HTTP/1.1\nHost: a\nContent-Length: 2\n\nhi");
         try (var app = chain.accept()) {
@@ -296,7 +296,7 @@ class UploadTest {
             assertThat(app.bytes(2)).isEqualTo("hi");
             assertThatThrownBy(() -> {
                         for (int i = 0; i < 300; i++) {
-                            app.send("1\na\n");
+                            app.send("10000\n" + "a".repeat(0x10000) + "\n");
                             Thread.sleep(100);
                         }
                     })

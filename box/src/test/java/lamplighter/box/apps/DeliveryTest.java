@@ -97,7 +97,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50000, text/plain", "50000, text/event-stream", "100, text/plain"})
+    @CsvSource({"50000, text/plain", "50000, text/event-stream", "100, text/plain", "100, text/event-stream"})
     void oneWhoseBufferTookAllAtOnceIsKeptAwakeAndConnected(int length, String type) throws Exception {
         fixture.drainTimeout = Duration.ofMillis(200);
         readAllAndBeLeft(length, type);
@@ -109,12 +109,16 @@ class DeliveryTest {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/slow-app-loses-its-own-buffer.md", withExceptions = Gap.class)
-    void evenIfItAnswersASmallBodyWithAnEventStream() throws Exception {
-        readAllAndBeLeft(100, "text/event-stream");
+    void evenIfItKeepsAnotherVisitorWaiting() throws Exception {
+        readAllAndBeLeft(100, "text/plain");
 
-        for (int round = 0; round < 10; round++) {
-            if (isHungUpOnWhileItReportsProgress()) {
-                throw new Gap();
+        var _ = fixture.get("shop");
+
+        try (var _ = acceptRequest()) {
+            for (int round = 0; round < 20; round++) {
+                if (isHungUpOnWhileItReportsProgress()) {
+                    throw new Gap();
+                }
             }
         }
     }

@@ -70,7 +70,6 @@ final class Attempt {
     private @Nullable Object replysEnd;
     private boolean reusable;
     private boolean acceptsUpload;
-    private boolean isEventStream;
     private long unreadByApp;
     private UploadRoom.@Nullable Claim room;
 
@@ -322,7 +321,6 @@ final class Attempt {
             // An app that turns an upload down and closes with the body unread causes a reset.
             resetEndsReply = !upload.isEmpty() && head.status().code() >= 300;
             acceptsUpload = !upload.isEmpty() && status < 300 && !expectation.isOpen();
-            isEventStream = acceptsUpload && Headers.isEventStream(head.headers());
             upload.commit();
             if (ReplyDecoder.mayHaveBody(isHead(), head) && HttpUtil.getContentLength(head, -1L) != 0) {
                 endsByClosing = !HttpUtil.isContentLengthSet(head) && !HttpUtil.isTransferEncodingChunked(head);
@@ -523,10 +521,7 @@ final class Attempt {
     }
 
     private Delivery.Kind kindOfUpload() {
-        if (!upload.isSmall()) {
-            return Delivery.Kind.UPLOAD;
-        }
-        return upstream.isBox() || isEventStream ? Delivery.Kind.STREAM : Delivery.Kind.SMALL_UPLOAD;
+        return upload.isSmall() ? Delivery.Kind.SMALL_UPLOAD : Delivery.Kind.UPLOAD;
     }
 
     private boolean mayHaveUnreadMessages(Outbound connection) {

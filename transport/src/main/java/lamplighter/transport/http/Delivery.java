@@ -12,13 +12,11 @@ import lamplighter.protocol.kernel.time.Spans;
  *
  * <p>No kernel shows an app's own buffers, and a wrong guess loses data. So one that has emptied its socket keeps the connection until it
  * ends its reply, for as long as a client that had stayed would wait. Only a reply that shows itself to be a stream is cut sooner: it
- * answers a small body with an event stream, is far longer than any report on what an app can buffer, or goes on while its app answers
- * nobody else, as when such replies have taken all its workers.
+ * is far longer than any report on what an app can buffer, or goes on while its app answers nobody else, as when such replies have taken
+ * all its workers.
  */
 final class Delivery {
     enum Kind {
-        /** The upload fits in one read, and a box or an event stream answers it. */
-        STREAM,
         /** It fits in one read. */
         SMALL_UPLOAD,
         UPLOAD,
@@ -122,7 +120,7 @@ final class Delivery {
         }
         if (mayBeStoring()) {
             return quiet;
-        } else if (connection.peerWrote() && (kind == Kind.STREAM || kind == Kind.SMALL_UPLOAD)) {
+        } else if (connection.peerWrote() && kind == Kind.SMALL_UPLOAD) {
             return Duration.ZERO;
         }
         return connection.peerWrote() || connection.hasEndedOutput() ? observer.grace() : patience();
@@ -130,9 +128,7 @@ final class Delivery {
 
     /** Whether an app has read everything, and has shown no sign of being done with it. */
     private boolean mayBeStoring() {
-        boolean mayHaveMore = kind == Kind.MESSAGES
-                ? !connection.upstream().isBox()
-                : kind != Kind.STREAM && !connection.hasEndedOutput();
+        boolean mayHaveMore = !connection.upstream().isBox() && (kind == Kind.MESSAGES || !connection.hasEndedOutput());
         boolean isStream = connection.bytesWritten() > LONGEST_REPORT
                 || (connection.peerWrote() && observer.keepsVisitorsWaiting());
         return unread == 0 && mayHaveMore && !isStream;
