@@ -32,6 +32,10 @@ class ContainerLifeIT {
               piped*) node /life/server.cjs | cat ;;
               quitting*) exec node /life/server.cjs SIGQUIT ;;
               wrapped-quitting*) node /life/server.cjs SIGQUIT; exit 1 ;;
+              sidecar*)
+                (trap 'kill -9 $(cat /tmp/pid); exit' TERM; sleep 1000 & wait) &
+                node /life/server.cjs & echo $! >/tmp/pid
+                wait ;;
               signalled*)
                 (node /life/server.cjs & echo $! >/tmp/pid)
                 trap 'sleep 0.2; kill $(cat /tmp/pid); exit' TERM
@@ -119,7 +123,8 @@ class ContainerLifeIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"direct", "script", "session", "piped", "signalled", "quitting", "wrapped-quitting"})
+    @ValueSource(
+            strings = {"direct", "script", "session", "piped", "sidecar", "signalled", "quitting", "wrapped-quitting"})
     void itHasTimeForALastCommitAndEndsWhenThatIsDone(String app) {
         wake(app);
 

@@ -36,6 +36,7 @@ import lamplighter.runner.run.OwnNetwork;
 import lamplighter.runner.run.Reach;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.run.RunVolume;
+import lamplighter.runner.sockets.RunSockets;
 import lamplighter.runner.sockets.StrandedSockets;
 import lamplighter.volume.Excuse;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,7 @@ final class GuardedRun implements LiveRun {
     private Runnable whenKilled = () -> {};
     private @Nullable Process main;
     private @Nullable Runnable askToStop;
+    private String address = "";
     private @Nullable Termination termination;
     private Supplier<List<Integer>> carriers = List::of;
     private boolean endsWhenOutOfMemory;
@@ -372,6 +374,7 @@ final class GuardedRun implements LiveRun {
     @Override
     public void started(String address, Runnable ask) {
         if (!isEnding()) {
+            this.address = address;
             askToStop = ask;
             agent.accept(new ToAgent.Started(
                     run.id(), address, requireNonNull(enclosure).members()));
@@ -463,7 +466,7 @@ final class GuardedRun implements LiveRun {
         List<ProcessHandle> processes = requireNonNull(enclosure).handles().stream()
                 .filter(process -> !spared.contains((int) process.pid()))
                 .toList();
-        termination = new Termination(processes, signal, stopTimeout);
+        termination = new Termination(processes, signal, stopTimeout, () -> RunSockets.listenersAt(address));
         whenGone(termination::release);
         follow(termination);
     }

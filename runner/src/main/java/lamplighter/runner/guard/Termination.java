@@ -3,6 +3,7 @@ package lamplighter.runner.guard;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lamplighter.runner.linux.HeldPipe;
 import lamplighter.runner.linux.Manners;
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Apart from that, a process is signalled at once, unless:
  *
  * <ul>
+ *   <li>It is a sidecar: neither above nor beneath the process that listens on the app's port. That one must exit first, or have had its time.
  *   <li>It heeds the signal, and an ancestor that was signalled only in overtime may pass it on. That one has a third of the timeout.
  *       A shell puts its trap off until its foreground job has exited, so its third begins only then.
  *   <li>Its handler has gone. It has had its signal then, and its ancestors get none to pass on.
@@ -39,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *       A reader that heeds the signal cannot wait for its own descendant, so their pipe is held open from here.
  * </ul>
  *
- * <p>Processes that start later get none, since the app may have started them in order to save.
+ * <p>A {@link GroupInit} gets no signal. Processes that start later get none, since the app may have started them in order to save.
  */
 final class Termination {
     static final Duration LOOK_GAP = Duration.ofMillis(50);
@@ -64,6 +68,9 @@ final class Termination {
     private final Map<String, HeldPipe> held = new HashMap<>();
 
     private final Map<Member, SignalCounter> counters = new HashMap<>();
+
+    /** The oldest process that listens on the app's port and heeds the signal, while sidecars wait for it. */
+    private @Nullable Member server;
 
     private boolean isOvertime;
 
@@ -109,6 +116,12 @@ final class Termination {
 
         /** It reads a descendant's output and does not heed the signal, so that descendant does not wait for it. */
         boolean onlyReads;
+
+        /** It waits for the server. */
+        boolean isSidecar;
+
+        /** An init would have signalled it along with the app above it. */
+        boolean goesWithItsGroup;
 
         boolean wasPutOff;
         boolean hasChild;
@@ -166,6 +179,11 @@ final class Termination {
             return pipe.equals(standardInput) || (childrenMayFeed != null && childrenMayFeed.containsKey(pipe));
         }
 
+        /** Nearest first. */
+        Stream<Member> ancestors() {
+            return Stream.iterate(parent, Objects::nonNull, above -> above.parent);
+        }
+
         boolean waits() {
             return lives && !asked;
         }
@@ -184,15 +202,19 @@ final class Termination {
         }
     }
 
-    /** @param processes oldest first. A daemon counts as a child of the last script before it that has a trap, or else of the first. */
-    Termination(List<ProcessHandle> processes, StopSignal signal, Duration timeout) {
+    /**
+     * @param processes oldest first. A daemon counts as a child of the last script before it that has a trap, or else of the first.
+     * @param listeners the names of the sockets on the app's port
+     */
+    Termination(List<ProcessHandle> processes, StopSignal signal, Duration timeout, Supplier<Set<String>> listeners) {
         patience = timeout.dividedBy(3);
+        GroupInit init = GroupInit.among(processes, signal).orElse(null);
         Map<Integer, Member> byId = new HashMap<>();
         Set<String> written = new HashSet<>();
         Member starter = null;
         for (ProcessHandle process : processes) {
             ProcessStat stat = ProcessStat.of((int) process.pid()).orElse(null);
-            if (stat == null) {
+            if (stat == null || (init != null && init.relays().contains(process))) {
                 continue;
             }
             var member = new Member(process, stat, byId.getOrDefault(stat.parent(), starter), signal);
@@ -202,6 +224,7 @@ final class Termination {
                     member.parent.foreground = member.isInBackground ? null : member;
                 }
             }
+            member.goesWithItsGroup = init != null && init.reaches(stat);
             member.inputs.removeAll(member.outputs);
             written.addAll(member.outputs);
             starter = starter == null || member.hasTrap ? member : starter;
@@ -216,6 +239,9 @@ final class Termination {
                 notePipes(one, above, fromApps, searched);
             }
         }
+        if (members.size() > 1) {
+            holdSidecars(listeners.get());
+        }
         countSignals();
         for (Member one : members) {
             while (one.parent != null && one.parent.onlyReads) {
@@ -225,6 +251,53 @@ final class Termination {
                 one.parent.children.add(one);
             }
         }
+        if (init != null) {
+            init.silence();
+        }
+    }
+
+    /** Docker signals none of them either. So this delays only what it would have killed. */
+    private void holdSidecars(Set<String> listeners) {
+        List<Member> heeding = members.stream().filter(one -> one.heeds).toList();
+        int searched = Math.min(MOST_SEARCHED_OF_ONE, DESCRIPTORS_SEARCHED / Math.max(1, heeding.size()));
+        Member found = heeding.stream()
+                .filter(one ->
+                        !Collections.disjoint(Manners.inputs(one.pid, searched).keySet(), listeners))
+                .findFirst()
+                .orElse(null);
+        if (found == null) {
+            return;
+        }
+        Set<Member> line = found.ancestors().collect(Collectors.toCollection(HashSet::new));
+        Set<Member> family = new HashSet<>(List.of(found));
+        Set<String> awaited = new HashSet<>();
+        for (Member one : members) {
+            if (family.contains(one.parent)) {
+                family.add(one);
+            }
+            if (line.contains(one) || one.pid == found.pid) {
+                awaited.addAll(one.inputs);
+            }
+        }
+        line.addAll(family);
+        if (members.stream().anyMatch(one -> !line.contains(one) && !Collections.disjoint(one.outputs, awaited))) {
+            return; // The server waits for its writer, so each would wait for the other.
+        }
+        server = found;
+        for (Member one : members) {
+            // A script's foreground job must end for the trap to run, which may be how the server is to be stopped.
+            boolean mayHoldUpATrap = !one.isInBackground
+                    && !one.isDaemon
+                    && one.parent != null
+                    && !one.parent.isSidecar
+                    && one.ancestors().anyMatch(above -> above.hasTrap);
+            one.isSidecar = !line.contains(one) && !mayHoldUpATrap;
+        }
+    }
+
+    private void freeSidecars() {
+        server = null;
+        members.forEach(one -> one.isSidecar = false);
     }
 
     /** What those that heed the signal write to, also through others such as {@code tee}. Any other writer may need its pipe to break. */
@@ -247,7 +320,7 @@ final class Termination {
                 .filter(one -> one.heeds)
                 .sorted(Comparator.comparing(one -> !one.catches))
                 .toList()) {
-            List<Integer> senders = Stream.iterate(one.parent, Objects::nonNull, above -> above.parent)
+            List<Integer> senders = one.ancestors()
                     .filter(above -> above.heeds)
                     .map(above -> above.pid)
                     .toList();
@@ -331,6 +404,9 @@ final class Termination {
                 written.addAll(one.outputs);
             }
         }
+        if (server != null && !server.lives) {
+            freeSidecars();
+        }
         drainPipes();
         Set<Member> putOff = new HashSet<>();
         Set<Member> inCharge = new HashSet<>();
@@ -346,6 +422,7 @@ final class Termination {
             }
             if (one.freeSince == null
                     && !isFed
+                    && !one.isSidecar
                     && !isLeftToAncestor
                     && (one.parent == null || one.parent.freeSince != null)) {
                 one.freeSince = now;
@@ -392,6 +469,9 @@ final class Termination {
     }
 
     private boolean isDue(Member one, Duration now, boolean anAppWaits) {
+        if (one.goesWithItsGroup) {
+            return true;
+        }
         if (one.freeSince == null) {
             return false;
         }
@@ -411,8 +491,12 @@ final class Termination {
 
     /** For when a timeout has passed since the last signal. Says whether a process is left that needs one of its own. */
     boolean extend() {
+        boolean aSidecarWaits = members.stream().anyMatch(one -> one.isSidecar && one.waits());
+        if (server != null && (isOvertime || server.asked || hasHadItsSignal(server))) {
+            freeSidecars();
+        }
         if (isOvertime) {
-            return freeReaders();
+            return aSidecarWaits || freeReaders();
         }
         isOvertime = true;
         boolean any = false;

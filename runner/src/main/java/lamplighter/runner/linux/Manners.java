@@ -44,9 +44,14 @@ public final class Manners {
     }
 
     public static boolean isShell(int pid) {
+        return program(pid).matches("(a|ba|da|k|mk|z)?sh|busybox");
+    }
+
+    /** The name of the file that it executes. Empty if that is hidden. */
+    public static String program(int pid) {
         return link(pid, "exe")
-                .filter(program -> program.matches(".*/((a|ba|da|k|mk|z)?sh|busybox)"))
-                .isPresent();
+                .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .orElse("");
     }
 
     /** The name of the pipe, socket or file at that descriptor. Empty for a device. */

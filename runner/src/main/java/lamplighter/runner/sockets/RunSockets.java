@@ -72,6 +72,17 @@ public final class RunSockets {
         }
     }
 
+    /** The sockets that listen there, by their names in {@code /proc/PID/fd}. */
+    public static Set<String> listenersAt(String address) {
+        try (var table = tableOf(address)) {
+            return table.listeners(serverAt(address)).stream()
+                    .map(listener -> "socket:[" + listener.inode() + "]")
+                    .collect(Collectors.toSet());
+        } catch (IOException _) {
+            return Set.of();
+        }
+    }
+
     /** @param address an {@code IP:PORT}, which {@code @} and a network namespace may follow */
     static SocketTable tableOf(String address) throws IOException {
         int at = address.indexOf('@');

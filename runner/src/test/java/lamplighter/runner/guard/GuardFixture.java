@@ -47,6 +47,9 @@ final class GuardFixture implements AutoCloseable {
     final Set<Integer> silent = ConcurrentHashMap.newKeySet();
     volatile LocalTick killAt;
 
+    /** The port that the next runs are given. */
+    volatile int port = 1;
+
     /** Runs just before each listing of the machine's sockets. */
     volatile Runnable beforeListing = () -> {};
 
@@ -162,6 +165,8 @@ final class GuardFixture implements AutoCloseable {
                         "/usr/bin:" + System.getenv("PATH"),
                         "FOLDER",
                         folder.toString(),
+                        "PORT",
+                        Integer.toString(port),
                         "LAMPLIGHTER_APP",
                         app),
                 spec);
@@ -182,7 +187,7 @@ final class GuardFixture implements AutoCloseable {
     }
 
     private void start(int run, Map<String, String> environment, RunSpec spec) {
-        tell(all -> all.start(new Run(run, "%032x".formatted(run), "app", 1, environment, spec)));
+        tell(all -> all.start(new Run(run, "%032x".formatted(run), "app", port, environment, spec)));
     }
 
     /** Whether the kernel says that every process of the first incarnation is. */

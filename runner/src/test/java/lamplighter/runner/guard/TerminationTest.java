@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +24,7 @@ import java.util.stream.Stream;
 import lamplighter.runner.run.Limits;
 import lamplighter.runner.run.RunSpec;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,7 @@ class TerminationTest {
     private static final String WORDS = """
             P="/usr/bin/python3 $PWD/stopping.py"
             export APP="$P app" AWAITER="$P awaiter" HELPER="$P helper" MASTER="$P master" HOME="$PWD"
+            export SERVER="env LISTEN_ON=$PORT $APP"
             cd "$LAMPLIGHTER_APP"
             up() { : >up; exec "$@"; }
             idle() { up sleep 600 & wait; }
@@ -134,6 +140,38 @@ class TerminationTest {
                 exec $MASTER forwards catatonit -- $APP
                 exec node -e 'require("child_process").spawn(process.env.APP, {shell: "bash"}).stdout.resume()'
                 """),
+
+        /** These would give the app a second signal. */
+        INITS_THAT_SIGNAL_A_GROUP(ofHours(1), """
+                npm_start '$APP; true' dumb-init
+                npm_start 'exec $APP' dumb-init --
+                npm_start 'exec $APP' tini -s -g --
+                npm_start '$APP | (: >up; exec tee log)' dumb-init
+                npm_start '$MASTER forwards $APP; true' dumb-init
+                npm_start 'exec $MASTER waits $APP' dumb-init
+                (npm_start '$APP; true' dumb-init); true
+                exec dumb-init sh -c '$APP; true'
+                exec dumb-init --rewrite 15:10 sh -c 'trap ": >saved; exit" USR1; : >ready; sleep 600 & wait'
+                """),
+
+        /** An app exits unsaved if it is not asked soon after its sidecar's exit, or at once if it needs that sidecar to save. */
+        SERVERS_WITH_A_SIDECAR(ofSeconds(15), """
+                sidecar $HELPER; await up; $MASTER waits $SERVER; true
+                sidecar $HELPER; NEEDS_SIDECAR=1 $SERVER; true
+                sidecar sh -c ': >up; sleep 600; true'; NEEDS_SIDECAR=1 $SERVER; true
+                sidecar $HELPER; trap : TERM; NEEDS_SIDECAR=1 $SERVER; true
+                (await up; NEEDS_SIDECAR=1 exec $SERVER) & flock sidecar $HELPER; true
+                sidecar $HELPER; trap 'kill $p; wait $p; exit' TERM; NEEDS_SIDECAR=1 $SERVER & p=$!; (up sleep 600)
+                """),
+
+        /** The app is not the one that listens, or its server waits for a process beside it. */
+        SERVERS_THAT_HOLD_NOBODY_UP(ofSeconds(15), """
+                (mkdir front; cd front; SAVE_SECONDS=600 exec $SERVER) & await front/ready; $APP; true
+                (mkdir front; cd front; exec $SERVER) & await front/ready; $APP; true
+                $SERVER dies & p=$!; trap 'forward $p; wait $p' TERM; $HELPER
+                """),
+
+        A_SERVER_THAT_READS_ITS_SIDECAR(ofHours(1), "$HELPER | $SERVER"),
 
         PARENTS_THAT_PASS_NOTHING_ON(ofSeconds(30), """
                 trap : TERM; $APP; true
@@ -240,10 +278,14 @@ class TerminationTest {
     }
 
     private static final String REPEATER = "exec $MASTER repeats $APP";
-    private static final String SIDECAR = "sidecar $HELPER; await up; $MASTER waits $APP; true";
+    private static final String SIDECAR = "exec 9>sidecar; flock 9; NEEDS_SIDECAR=1 $SERVER 9>&- & exec $HELPER";
 
     /** By line. */
     private final Map<String, Integer> runs = new HashMap<>();
+
+    /** Keeps the port that the servers share from other tests. */
+    @AutoClose
+    private final Socket reserved = new Socket();
 
     private Path folder;
     private GuardFixture fixture;
@@ -255,6 +297,9 @@ class TerminationTest {
             Files.copy(programs, folder.resolve("stopping.py"));
         }
         fixture = GuardFixture.ofCommand(folder, WORDS);
+        reserved.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+        reserved.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        fixture.port = reserved.getLocalPort();
         fixture.lease(ofHours(1));
         boolean hasTools = System.getenv("LAMPLIGHTER_TEST_REQUIRE_TOOLS") != null
                 || new ProcessBuilder("which", "npm", "tini", "dumb-init", "catatonit")
@@ -265,7 +310,7 @@ class TerminationTest {
                 .sorted(Comparator.comparingLong(one -> one.timeout.toHours()))
                 .toList()) {
             boolean canRun = switch (table) {
-                case NPM_AND_INITS -> hasTools;
+                case NPM_AND_INITS, INITS_THAT_SIGNAL_A_GROUP -> hasTools;
                 case PROGRAMS_THAT_PASS_IT_ON_AND_LEAVE, A_LAUNCHER_IN_ANOTHER_NETWORK ->
                     hasTools && System.getProperty("user.name").equals("root");
                 default -> true;
@@ -309,7 +354,7 @@ class TerminationTest {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/G412-sidecar-stops-before-its-app.md", withExceptions = Gap.class)
-    void aSidecarWithAHandlerLastsUntilItsAppIsAsked() throws Exception {
+    void aSidecarThatIsItsAppsParentLastsUntilTheAppHasSaved() throws Exception {
         mustSave(SIDECAR);
     }
 

@@ -29,6 +29,8 @@ def app(repeat: str = "exits") -> None:
     signal.signal(signal.SIGTERM, save)
     if Path("sidecar").exists():
         threading.Thread(target=die_without_sidecar).start()
+    if "LISTEN_ON" in os.environ:
+        socket.create_server(("127.0.0.1", int(os.environ["LISTEN_ON"])), reuse_port=True).detach()
     Path("pid").write_text(str(os.getpid()))
     Path("ready").touch()
     while True:
@@ -49,6 +51,8 @@ def awaiter() -> None:
 def die_without_sidecar() -> None:
     """The sidecar holds the lock for as long as it lives."""
     fcntl.flock(os.open("sidecar", os.O_RDONLY), fcntl.LOCK_EX)
+    if "NEEDS_SIDECAR" in os.environ:
+        os._exit(1)
     time.sleep(8)
     if not Path("asked").exists():
         os._exit(1)
