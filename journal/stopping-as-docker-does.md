@@ -40,7 +40,7 @@ The earlier rule had no simple bound. A stop now takes four timeouts at most, wh
 ## `dumb-init npm start`
 
 dumb-init signals its whole process group, and does so again when its child exits. npm exits as soon as its shell has, so the app gets two signals, and neither is the guard's.
-Docker kills the app at the moment of the second. Here it saves if it ignores a repeat, or with `--single-child`. To stop dumb-init between its two signals would be a race, and to signal the group in its stead would ignore its flags. Neither was built.
+Docker kills the app at the moment of the second. To stop dumb-init between its two signals would be a race. So the guard [signals in its place](bugs/G410-kept-handler-gets-a-second-sigterm.md#dumb-init-npm-start), unless it has flags that change what it sends.
 
 ## A timeout for each app
 

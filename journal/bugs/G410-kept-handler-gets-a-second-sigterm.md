@@ -21,10 +21,25 @@ To close the last counter took 0.16 s, so the guard keeps one open, and holds th
 **With no handler.** An independent test in real containers found that an app which takes the signal through `sigwait` still got a second. For such a process the kernel now counts what its
 ancestors send it (`signal_generate`). That names its receiver by the machine's id, so a box in a PID namespace of its own spares it only if a child shows that it passed the signal on.
 
+## `dumb-init npm start`
+
+dumb-init signals its child's whole group, and does so again when that child exits. So the app got a second signal from npm if it was npm's child, and from dumb-init if a shell lay between. `tini -g` has the first fault too.
+
+These programs are known by name, and do nothing else at a stop. So the guard leaves them out, and sends the one signal itself (`GroupInit`). Above a shell with no trap it kills the init first, since the shell's death would set off the repeat.
+Docker kills the whole container at that moment, so the usual order then applies. With no such shell the whole group is signalled, since a master may count on that for its workers. An init with any other option, such as `--rewrite`, is left to do its work.
+
+| option | why not |
+|---|---|
+| Signal only the process on the app's port, and its wrappers after its exit | It loses what Docker saves: a trap that changes the signal, or works before or after the app's exit. A supervisor would start the app again. |
+| Leave the shell alive until the app has exited | It would go on to its next command. |
+
+None of these two was built. `INITS_THAT_SIGNAL_A_GROUP` has nine scripts. The fix needs no privilege, and costs a stop one more look at `/proc`.
+
 ## What has no fix
 
-**Two signals from the app's own wrapper.** `dumb-init npm start` sends two, and an app that exits at a repeat needs the second dropped. Take a wrapper that does the same on purpose,
+**Two signals from a wrapper that the box does not know.** An app that exits at a repeat needs the second dropped, or never sent. Take a wrapper that does the same on purpose,
 above an app that waits for its clients at the first and saves at the second. That saves under Docker, and needs the second delivered. The two are alike until the second has been delivered.
+Nor can the box signal the app in place of such a wrapper, which might have sent another signal, or none.
 
 **A box for which the kernel counts nothing,** as one that is not root. It logs that at its first such stop. Take a wrapper that exits at SIGTERM, above a busy app that keeps its handler.
 

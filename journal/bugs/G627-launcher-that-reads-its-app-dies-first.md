@@ -22,6 +22,7 @@ Three cases took more:
 
 A socket cannot be opened by name, so a box that is refused `pidfd_getfd` cannot keep it open past its reader's exit. It could only signal the app before the parent.
 But a parent that passes its signal on looks the same until it has had one, and may have to act before its app stops, as it can under Docker. So the parent must be first.
+The port does not help, since it names the app, and says nothing of what its parent will do. Docker kills this app when its parent exits.
 The same holds beyond 64 held streams in one run. The app's error shows in the box's log, if its standard error goes there.
 
 **Tests.** The table `LAUNCHERS_THAT_READ_THEIR_APP` of `TerminationTest`, and `HeldPipeTest`, whose `soIsASocket` is expected to fail.

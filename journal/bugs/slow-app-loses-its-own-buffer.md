@@ -28,6 +28,13 @@ So a third fact brings the old limits back: the app writes on while it has answe
 
 Two tests stated the old guess, and were changed with it. `UploadTest`'s stream now says that it is an event stream, and `DeliveryTest`'s reader ends its reply.
 
+## The third fix: no exception for event streams
+
+An event stream is also the usual way to report an upload's progress, and its type says nothing of the body. That exception only saved work, and the two other facts already bound the work. So it is gone.
+
+**Cost.** An event stream that answers a POST runs on after its visitor has left, until it ends, has written 1 MiB, keeps another visitor waiting or has lasted an hour. A model's answer is computed to its end.
+A stream that answers a GET learns at once, as before. `UploadTest`'s stream now writes over 1 MiB.
+
 ## What has no fix
 
 A body that fits in the app's buffers shows no pace. Take two apps that read it at once, answer 200, and write a dot each second. Their sender leaves.
@@ -40,7 +47,9 @@ A body that fits in the app's buffers shows no pace. Take two apps that read it 
 Until T they send the same bytes at the same times, and T can be any time. So a box that ever hangs up on the second hangs up on one of the first.
 To withhold the 200 until the reply ends would make the loss unconfirmed, but then the second app's visitor would never get a byte. With no box between them, the first app is hung up on at once.
 
+So some bound on time and on bytes is needed. So is the early end for an app that answers nobody else: without it, a few visitors who leave take all its workers, and it is killed as hung, which drops the buffer too.
+
 **Detection.** The box cannot tell which it had, so `apps show` names every version that it hung up on before the reply's end.
 
 **Tests.** In `DeliveryTest`, `oneWhoseBufferTookAllAtOnceIsKeptAwakeAndConnected`, `anAppThatWasSlowToReadHasAsLongAgainForItsOwnBuffer` and `aDownloadLearnsThatItsVisitorHasGoneAndItsOwnerIsTold`.
-`evenIfItAnswersASmallBodyWithAnEventStream` is expected to fail.
+`evenIfItKeepsAnotherVisitorWaiting` is expected to fail.
