@@ -12,7 +12,9 @@ Where Docker would kill a process unasked, the box asks first:
 |---|---|
 | One beneath a parent that handles the signal, such as npm, tini or a script with a trap | When that parent has exited, or at the timeout. A script that exits before its app may have passed the signal on, so that app waits for the timeout. |
 | One that reads another's output, such as `tee` | After that one has exited |
+| A sidecar, which is neither above nor beneath the process that listens on the app's port | After that one has exited, or has had its timeout |
 | A background job with no handler | Last |
+| `dumb-init` or `tini -g`, above npm or a script with no trap, and that npm | Never, since the app would get two signals. The box signals the rest in their place. |
 | Any other | At once |
 
 Each has the whole timeout from its own signal, and the run four timeouts in all. One that does not handle the `STOPSIGNAL` gets SIGTERM.
