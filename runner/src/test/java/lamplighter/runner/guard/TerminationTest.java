@@ -151,7 +151,7 @@ class TerminationTest {
                 npm_start 'exec $MASTER waits $APP' dumb-init
                 (npm_start '$APP; true' dumb-init); true
                 exec dumb-init sh -c '$APP; true'
-                exec dumb-init --rewrite 15:10 sh -c 'trap ": >saved; exit" USR1; : >ready; sleep 600 & wait'
+                exec dumb-init --rewrite 15:10 sh -c 'trap ": >saved; exit" USR1; sleep 600 & : >ready; wait'
                 """),
 
         /** An app exits unsaved if it is not asked soon after its sidecar's exit, or at once if it needs that sidecar to save. */
