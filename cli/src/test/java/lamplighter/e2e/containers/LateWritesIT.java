@@ -252,9 +252,28 @@ class LateWritesIT {
 
     /** The cut makes sure that no close slips out as the link goes. A socket of the machine would repeat its close. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/R1-sessions-outlive-agent-and-guard.md", withExceptions = Gap.class)
     void aContainersSessionEndsThoughAgentAndGuardDieTogether() {
+        killAgentAndGuardInACut(startWithContainers("a"));
+
+        await().atMost(PATIENCE).until(this::sessionHasEnded);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/R1-sessions-outlive-agent-and-guard.md", withExceptions = Gap.class)
+    void andThoughTheirSweeperDiesToo() {
         Daemon box = startWithContainers("a");
+        await().atMost(PATIENCE).until(() -> inContainer("echo up"), "up"::equals);
+        NetworkLeftoversIT.killSweeperOf(guardOf(box));
+        killAgentAndGuardInACut(box);
+
+        try {
+            await().atMost(Duration.ofSeconds(10)).until(this::sessionHasEnded);
+        } catch (ConditionTimeoutException _) {
+            throw new Gap();
+        }
+    }
+
+    private void killAgentAndGuardInACut(Daemon box) {
         await().atMost(PATIENCE).until(() -> inContainer("echo up"), "up"::equals);
         inContainer("echo first >/tmp/q; (tail -f /tmp/q | nc " + Machine.OUTSIDE + " 5432) >/dev/null 2>&1 &");
         cutAfterTheFirstWrite();
@@ -265,13 +284,10 @@ class LateWritesIT {
                 guardOf(box).pid());
         await().atMost(PATIENCE).until(() -> client.info().command().isEmpty());
         machine.sh("nsenter --net=world nft delete table inet cut");
+    }
 
-        try {
-            await().atMost(Duration.ofSeconds(10))
-                    .until(() -> Files.readAllLines(dir.resolve("database")).contains("ended"));
-        } catch (ConditionTimeoutException _) {
-            throw new Gap();
-        }
+    private boolean sessionHasEnded() throws IOException {
+        return Files.readAllLines(dir.resolve("database")).contains("ended");
     }
 
     static final class Gap extends AssertionError {

@@ -61,19 +61,32 @@ class NetworkLeftoversIT {
 
     @Test
     void whicheverOfAgentAndGuardSurvivesClearsAll() {
+        killSweeperOf(guard);
         box.kill();
         await().atMost(PATIENCE).until(this::ownLines, String::isEmpty);
         await().atMost(PATIENCE).until(() -> !forwards());
 
         startBox();
+        killSweeperOf(guard);
         guard.destroyForcibly();
         await().atMost(PATIENCE).until(this::ownLines, String::isEmpty);
         await().atMost(PATIENCE).until(() -> !forwards());
     }
 
     @Test
+    void ifBothDieTheirSweeperDoes() {
+        box.signal("STOP");
+        guard.destroyForcibly();
+        box.kill();
+
+        await().atMost(PATIENCE).until(this::ownLines, String::isEmpty);
+        await().atMost(PATIENCE).until(() -> !forwards());
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bugs/flush-after-a-double-kill-leaves-a-router.md", withExceptions = Gap.class)
-    void ifBothDieAFlushStillLeavesNoRouter() {
+    void ifAllThreeDieAFlushStillLeavesNoRouter() {
+        killSweeperOf(guard);
         box.signal("STOP");
         guard.destroyForcibly();
         await().atMost(PATIENCE).until(() -> !machine.sh("nft list tables").matches("(?s).*lamplighter\\d.*"));
@@ -96,7 +109,8 @@ class NetworkLeftoversIT {
     }
 
     @Test
-    void ifBothDieNoPacketPassesAndTheNextBoxClearsTheRest() {
+    void ifAllThreeDieNoPacketPassesAndTheNextBoxClearsTheRest() {
+        killSweeperOf(guard);
         machine.sh("touch router; mount --bind $1 router", machine.sh(FIND_ROUTER, guard.pid()));
         assertThat(machine.sh(SEND_FROM_ROUTER)).isEqualTo("packets 1");
 
@@ -108,6 +122,15 @@ class NetworkLeftoversIT {
         assertThat(machine.sh(SEND_FROM_ROUTER)).isEqualTo("packets 0");
         startBox();
         assertThat(ownLines().lines().distinct()).hasSize(1);
+    }
+
+    static void killSweeperOf(ProcessHandle guard) {
+        ProcessHandle sweeper = guard.children()
+                .filter(child -> child.info().commandLine().orElse("").endsWith(" sweeper"))
+                .findFirst()
+                .orElseThrow();
+        sweeper.destroyForcibly();
+        await().atMost(PATIENCE).until(() -> !sweeper.isAlive());
     }
 
     private void startBox() {

@@ -15,6 +15,7 @@ import lamplighter.runner.image.FetchQueue;
 import lamplighter.runner.image.Image;
 import lamplighter.runner.image.Images;
 import lamplighter.runner.network.Router;
+import lamplighter.runner.network.Sweeper;
 import lamplighter.runner.run.DiskWork;
 import lamplighter.runner.run.Enclosures;
 import lamplighter.runner.run.Ending;
@@ -36,6 +37,7 @@ final class Containers implements RunKind {
     private final Images images;
     private final DiskWatch diskWatch;
     private final Router router;
+    private final Sweeper sweeper;
     private final Sandboxes sandboxes;
     private final RuntimeConfig config;
 
@@ -51,6 +53,7 @@ final class Containers implements RunKind {
                 thread,
                 fetchers);
         var _ = workers("disk", 1).scheduleWithFixedDelay(this::tendImages, 0, DISK_LOOK_SECONDS, SECONDS);
+        sweeper = new Sweeper(settings.redialsFolder());
         router = new Router(settings.firewall(), settings.redialsFolder());
         sandboxes =
                 new Sandboxes(settings, enclosures, router, thread, workers("sandboxes", Sandboxes.MOST_MADE_AT_ONCE));
@@ -128,6 +131,7 @@ final class Containers implements RunKind {
     @Override
     public void guardExits() {
         router.close();
+        sweeper.dismiss();
     }
 
     @Override

@@ -73,15 +73,25 @@ public final class Redials implements AutoCloseable {
 
     private void tryAll() {
         // Each time, since the last guard may still have been ending as this one began.
-        Stream.ofNullable(folder.toFile().list())
-                .flatMap(Stream::of)
-                .flatMap(name -> Redial.named(name).stream())
+        names().flatMap(name -> Redial.named(name).stream())
                 .forEach(this::take);
         byEnds.values().removeIf(redial -> {
             boolean isOver = !redial.tryAgain(patientUntil);
             var _ = isOver && folder.resolve(redial.name()).toFile().delete();
             return isOver;
         });
+    }
+
+    /** Returns once no file names one, or their time is up. */
+    public void awaitAll() throws InterruptedException {
+        Instant end = Instant.now().plus(Redial.PATIENCE);
+        do {
+            SECONDS.sleep(GAP_SECONDS);
+        } while (names().findAny().isPresent() && Instant.now().isBefore(end));
+    }
+
+    private Stream<String> names() {
+        return Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of);
     }
 
     /** Gives the disk a moment. */
