@@ -13,8 +13,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import lamplighter.e2e.Cluster;
 import lamplighter.e2e.Daemon;
+import lamplighter.runner.linux.Counters;
+import lamplighter.runner.linux.ProcessStat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,33 @@ class AgentSurroundingsIT {
                 .ignoreExceptions()
                 .until(() -> Files.readAllLines(seen).size() >= 3);
         assertThat(Files.readAllLines(seen)).containsOnly(proxy);
+    }
+
+    /** The JDK's helper has its parent's variables until it executes the program, and an app of the same user could read them. */
+    @Test
+    void noProcessThatStartsAnAppShowsTheProxy() {
+        var wrapper = List.of("env", "AWS_CONFIG_FILE=/dev/null", "HTTPS_PROXY=http://user:word@127.0.0.1:1");
+        Daemon box = cluster.boxUnder(wrapper, "a", probe.boxFlags());
+        edge.served("shop.test");
+        long guard = DriverIT.guardOf(box).pid();
+        var restarts = CompletableFuture.runAsync(
+                () -> {
+                    for (int i = 0; i < 3; i++) {
+                        cluster.ok("apps", "restart", "shop.test");
+                        edge.served("shop.test");
+                    }
+                },
+                Thread::startVirtualThread);
+
+        while (!restarts.isDone()) {
+            for (int child : ProcessStat.childrenOf(guard)) {
+                assertThat(Counters.of(Path.of("/proc/" + child), "environ")
+                                .text()
+                                .contains("user:word"))
+                        .isFalse();
+            }
+        }
+        restarts.join();
     }
 
     @Test

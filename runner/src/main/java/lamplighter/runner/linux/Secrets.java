@@ -1,6 +1,7 @@
 package lamplighter.runner.linux;
 
 import java.util.regex.Pattern;
+import lamplighter.s3.CredentialSource;
 
 /** Keeps the secrets that agent and guard were started with from apps of the same user, who may read them in /proc. */
 public final class Secrets {
@@ -13,8 +14,8 @@ public final class Secrets {
     private Secrets() {}
 
     /**
-     * {@link System#getenv} still has them, from the JVM's own copy. A child that is started later inherits only the proxy,
-     * which a profile's {@code credential_process} may need.
+     * {@link System#getenv} still has them, from the JVM's own copy. A child inherits the proxy only if a profile's
+     * {@code credential_process} may need that, since the JDK's helper shows what it inherits at every start of an app.
      */
     public static void hide() {
         System.getenv().forEach((name, value) -> {
@@ -22,8 +23,16 @@ public final class Secrets {
                 Linux.blankVariable(name);
             } else if (name.equalsIgnoreCase(PROXY)) {
                 Linux.blankVariable(name);
-                Linux.setVariable(name, value);
+                if (CredentialSource.mayStartAProgram()) {
+                    Linux.setVariable(name, value);
+                }
             }
         });
+    }
+
+    /** Gives that program the proxy, and none of the keys. */
+    public static ProcessBuilder withProxy(ProcessBuilder builder) {
+        builder.environment().keySet().removeIf(KEYS.asMatchPredicate());
+        return builder;
     }
 }

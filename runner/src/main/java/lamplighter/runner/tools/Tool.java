@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import lamplighter.runner.linux.Secrets;
 
 /** Runs programs to their end, on a thread that may wait. A failure carries the program's own words. */
 public final class Tool {
@@ -117,7 +118,7 @@ public final class Tool {
         line.addAll(prefix);
         line.addAll(ranking);
         line.addAll(command);
-        Process process = new ProcessBuilder(line).start();
+        Process process = Secrets.withProxy(new ProcessBuilder(line)).start();
         try {
             FutureTask<byte[]> output = collect(process.getInputStream(), summary);
             FutureTask<byte[]> errors = collect(process.getErrorStream(), Summary.END);

@@ -30,7 +30,7 @@ import software.amazon.awssdk.profiles.ProfileProperty;
  * first that answers, so while a pod's role cannot be renewed it signs as the machine instead. For the same reason, a
  * profile that is named but missing, or that this program cannot use, is an error.
  */
-final class CredentialSource implements Supplier<AwsCredentialsProvider> {
+public final class CredentialSource implements Supplier<AwsCredentialsProvider> {
     private static final List<String> PROFILE_SOURCES = List.of(
             ProfileProperty.AWS_ACCESS_KEY_ID,
             ProfileProperty.AWS_SECRET_ACCESS_KEY,
@@ -59,6 +59,16 @@ final class CredentialSource implements Supplier<AwsCredentialsProvider> {
             return ContainerCredentialsProvider.builder().build();
         }
         return InstanceProfileCredentialsProvider.create();
+    }
+
+    /** Whether any profile names a program, which the SDK would start with this process's variables. */
+    public static boolean mayStartAProgram() {
+        try {
+            return ProfileFile.defaultProfileFile().profiles().values().stream()
+                    .anyMatch(profile -> profile.properties().containsKey(ProfileProperty.CREDENTIAL_PROCESS));
+        } catch (RuntimeException unreadable) {
+            return true;
+        }
     }
 
     private static boolean isSet(SdkSystemSetting setting) {
