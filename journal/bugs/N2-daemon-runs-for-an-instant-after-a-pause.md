@@ -14,7 +14,7 @@ On a box that is root, those [send no data](G440-data-leaves-after-the-lease.md)
 
 A wrong guess: that any descendant of the guard is in a group of its run's. In a unit test the guard's process also played the driver's daemon, so it tied its own group and killed the test runner. Its own session is now left out.
 
-Only the kernel can act during the pause, and it offers one way to kill whatever a process may fork. None of these was built:
+Only the kernel can act during the pause, and it offers one way to kill whatever a process may fork. None of these was built at first:
 
 | option | why not |
 |---|---|
@@ -38,5 +38,27 @@ The plan had been a PID namespace for each run. That needs root, and changes the
 
 That is no proof that it cannot be fixed. Beside a PID namespace, a BPF program on the kernel's path out of the freezer could kill each process that thaws past its box's deadline.
 It would cover drivers too. It was not built: it takes root, hooks a function that is no stable interface, and runs for every process of the machine.
+
+## A PID namespace for each run, undone
+
+It was built for a root box's commands, in place of the filter. The run began with this line, whose shell is the namespace's first process:
+
+```
+unshare --pid --fork --kill-child --mount-proc --propagation=slave /bin/sh -c '"$@"; exit' init
+```
+
+The tether kills `unshare`, and the kernel then kills the whole namespace, frozen or not. The stop's order was not adapted, since the table below had already decided.
+
+| test | filter | namespace |
+|---|---|---|
+| A daemon that the guard cannot hear of is gone after a pause | fails | passes |
+| No signal fails `setpgid(0, 0)` | fails | passes |
+| A lock file that names a live app keeps another out | passes | **both hold the lock** |
+| So does one that names a program of the machine | passes | **the app takes the lock** |
+| Two apps' files named `tmp.$$` stay apart | passes | **one reads the other's** |
+
+So it ends two rare faults, and loses data in plain use. A container bears other ids because it has files of its own, but commands share the machine's. An operator's `kill $(cat app.pid)` would hit a stranger too.
+One namespace for all of a guard's runs would mend the third and fifth rows, and `ns_last_pid` could make the fifth rare. Neither was built, since no namespace can mend the fourth: a process cannot see one outside its own.
+The filter would also have stayed for boxes that are not root, and N2 for drivers. `SharedFilesTest` has the last three rows.
 
 **Tests.** `GroupFilterTest` has 32-bit programs. `LeftoversIT.evenADaemonThatHasOnlyJustStarted`, as root and not. The tests of the other ways to kill a daemon need one that is not tied, so their boxes now run beneath a listener. So does `andOneThatTheGuardCannotHearOf`, which is expected to fail.

@@ -8,4 +8,9 @@
 
 **Rejected.** To ask the registry first, and believe the app only if that is down. The stranger chooses whether its registry is down.
 
+**Also rejected.** To believe only an app whose look-up has read the manifest. A reference with a digest needs no look-up, and a manifest is hardly more secret than its digest.
+
+**Left to try.** Believe only a version that has served. It has had the image already, and a stranger's cannot serve without it. `Versions` stores that fact, but it reaches neither a run's order to the guard, nor a standing heir, which learns of images from beats.
+With starts alone believed, every heir would download its old images again after the upgrade, and a planned move would need the registry. This was read, and not built.
+
 **Test.** `ImageStoreTest.andIsNotGivenToAStrangerWhoAsksFirst` is expected to fail.

@@ -1,4 +1,4 @@
-# A flush leaves a router behind, if both agent and guard were killed
+# A flush leaves a router behind, if both agent and guard were killed (narrowed)
 
 **Found by** its author, while mending the rest of X18.
 
@@ -8,6 +8,8 @@
 
 **Narrowed.** This was true after [every end of a box](later-link-makes-the-machine-a-router.md), and lasted until a reboot.
 
-**Left to try.** Routing rules, which no flush removes.
+**Fix.** [The guard's sweeper](R1-sessions-outlive-agent-and-guard.md) turns the links off a few seconds after the guard's death, unless another box runs.
 
-**Test.** `NetworkLeftoversIT.ifBothDieAFlushStillLeavesNoRouter` is expected to fail.
+**Left.** Those seconds, and a kill of the sweeper too. Routing rules would end that, since no flush removes them. They were not built: with no process left to remove them, they would cut off a Docker that starts later, and no reload would help.
+
+**Tests.** `NetworkLeftoversIT.ifBothDieTheirSweeperDoes`. `ifAllThreeDieAFlushStillLeavesNoRouter` is expected to fail.

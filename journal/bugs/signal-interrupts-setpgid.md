@@ -10,11 +10,11 @@
 
 **Cost.** A group that is made only by naming its leader, as by bash after `set -m`, is left to the guard's looks, as in 0.6.1. So N2 is open for it.
 
-| option that was not built | why not |
+| option | why not |
 |---|---|
 | `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` | It protects the wait only once the guard has received the call. A signal that comes before that still fails it. |
 | No filter | Every daemon would be open to N2 again. |
-| A PID namespace for each run | It ends both bugs, but only for root, and at the costs that N2 lists. |
+| A PID namespace for each run | [Built, and undone](N2-daemon-runs-for-an-instant-after-a-pause.md#a-pid-namespace-for-each-run-undone). It ended both bugs for root, but let two programs hold one lock file. |
 
 **Left.** A process that gets a signal during its own `setsid` or `setpgid(0, ...)`.
 

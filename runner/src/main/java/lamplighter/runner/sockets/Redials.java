@@ -73,8 +73,7 @@ public final class Redials implements AutoCloseable {
 
     private void tryAll() {
         // Each time, since the last guard may still have been ending as this one began.
-        names().flatMap(name -> Redial.named(name).stream())
-                .forEach(this::take);
+        names().flatMap(name -> Redial.named(name).stream()).forEach(this::take);
         byEnds.values().removeIf(redial -> {
             boolean isOver = !redial.tryAgain(patientUntil);
             var _ = isOver && folder.resolve(redial.name()).toFile().delete();

@@ -32,14 +32,16 @@ class SharedFilesTest {
 
             eventually(
                     "the second has looked",
-                    () -> fixture.gone.containsKey(2) || fixture.lines("holders").size() > 1);
+                    () -> fixture.gone.containsKey(2)
+                            || fixture.lines("holders").size() > 1);
             assertThat(fixture.lines("holders")).containsExactly("shop");
         }
     }
 
     @Test
     void soDoesOneThatNamesAProgramOfTheMachine() throws Exception {
-        Files.writeString(folder.resolve("lock"), Long.toString(ProcessHandle.current().pid()));
+        Files.writeString(
+                folder.resolve("lock"), Long.toString(ProcessHandle.current().pid()));
         try (var fixture = GuardFixture.ofCommand(folder, "kill -0 $(cat lock) && echo kept out >result")) {
             fixture.lease(ofHours(1));
             fixture.start(1, "shop");
