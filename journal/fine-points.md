@@ -143,8 +143,8 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 |---|---|
 | A link `lamplighterN`, with a route to a part of the reserved range 253.0.0.0/8 | The box ends, even by a crash |
 | Two nftables tables of that name. Only the box can change them, so reloading your firewall leaves them alone. No packet passes without them. | The same |
-| Two rules in iptables' `FORWARD` chain that accept that link, since Docker and ufw drop by default | The same. If agent and guard both die, the next box to start removes them. |
-| If `net.ipv4.ip_forward` is off, `forwarding=253` on each link that did not forward, and the table `ip lamplighter-barrier`, of which each running box has its own copy | The last box ends. If agent and guard both die, the next box to start takes them over. |
+| Two rules in iptables' `FORWARD` chain that accept that link, since Docker and ufw drop by default | The same. If every process of the box dies, the next box to start removes them. |
+| If `net.ipv4.ip_forward` is off, `forwarding=253` on each link that did not forward, and the table `ip lamplighter-barrier`, of which each running box has its own copy | The last box ends. If every process of the box dies, the next box to start takes them over. |
 | With that, the table `ip lamplighter-forwarding`, which stops routing between the links that did not forward, and which a box of 0.7.0 takes over | The same. If `ip_forward` was turned on by a box of 0.7.0, or unseen by a running box, it stays until a reboot. To be rid of it sooner, stop the boxes and delete it. |
 
 - The box puts a missing link, rule or setting back within 10 s.
