@@ -92,6 +92,8 @@ final class App {
         if (next instanceof Phase.Asleep) {
             volume.rest();
         }
+        tenure.setWorkingTrial(
+                next instanceof Phase.Working(WatchedRun run) && run.isOnTrial() ? run.definition() : null);
         box.early.follow(this);
     }
 
@@ -132,6 +134,9 @@ final class App {
             request.turnAway(Refusal.MOVING);
         } else if (lapsed) {
             request.turnAway(Refusal.LEASE_LAPSED);
+        } else if (isBehindAnOlderJob() && !request.isExec()) {
+            visitors.add(request);
+            stopThen(() -> {});
         } else if (phase instanceof Phase.Working) {
             request.refuseForApp(APP_FAILED, "The app was started by its schedule, and does not listen.");
         } else if (!isAwake() && health.isPausing()) {
@@ -206,6 +211,8 @@ final class App {
             }
         } else if (!isEnding() && job.isOverdue(run())) {
             run().stopFor(Job.timedOut(run().definition()));
+        } else if (isBehindAnOlderJob() && isAlwaysOn()) {
+            stopThen(() -> {});
         } else if (phase instanceof Phase.Working(WatchedRun run)) {
             run.measure();
         } else if (phase instanceof Phase.Serving(WatchedRun run) && run.isReady()) {
@@ -224,6 +231,11 @@ final class App {
                 }
             }
         }
+    }
+
+    /** Such a job may hang for an hour. A {@code set} lets it finish, unless the version that was set is wanted meanwhile. */
+    private boolean isBehindAnOlderJob() {
+        return phase instanceof Phase.Working(WatchedRun run) && versions.hasOvertaken(run.definition());
     }
 
     private void wantIfAlwaysOn() {
@@ -508,6 +520,17 @@ final class App {
             nextImage.await(then);
         } else {
             then.run();
+        }
+    }
+
+    /** Fails a deploy whose job has outlasted the start timeout. A trial that is merely stopped would be tried again. */
+    void endWorkingTrial() {
+        if (phase instanceof Phase.Working(WatchedRun run) && run.isOnTrial()) {
+            run.stop();
+            ((Phase.Stopping) phase)
+                    .whenGone()
+                    .add(() -> outcomes.failTrial(
+                            DeployFailure.ofBox("a later command ended its job" + volume.checkpoint.whatStays())));
         }
     }
 

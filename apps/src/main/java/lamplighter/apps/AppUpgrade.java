@@ -3,6 +3,7 @@ package lamplighter.apps;
 import java.util.List;
 import java.util.Optional;
 import lamplighter.protocol.agent.slots.NextRun;
+import lamplighter.protocol.agent.slots.Want;
 
 /** Passes one {@link App} from an agent to its successor in an upgrade in place, with its phase, its wants and its job. */
 final class AppUpgrade {
@@ -74,6 +75,13 @@ final class AppUpgrade {
             throw new IllegalStateException("the run of app %s was not handed over".formatted(app.tenure.app()));
         }
         Optional.ofNullable(saved.life()).ifPresent(this::restore);
+        Optional.ofNullable(saved.life())
+                .map(SavedApp.Life::checkpoint)
+                .ifPresent(taken -> app.volume.checkpoint.restore(taken, saved.running()));
+        if (run.isOnTrial()) {
+            app.versions.inheritTrial(saved.running());
+            app.wants.add(Want.DEPLOY);
+        }
         app.beginIn(
                 switch (saved.phase()) {
                     case STARTING -> new Phase.Starting(run);
@@ -92,6 +100,11 @@ final class AppUpgrade {
     }
 
     private SavedApp.Life life() {
-        return new SavedApp.Life(app.phase().name(), app.wants.save(), app.job.save(), app.volume.save());
+        return new SavedApp.Life(
+                app.phase().name(),
+                app.wants.save(),
+                app.job.save(),
+                app.volume.save(),
+                app.phase() instanceof Phase.Working ? app.volume.checkpoint.save() : null);
     }
 }

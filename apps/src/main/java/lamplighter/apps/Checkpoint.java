@@ -16,6 +16,9 @@ final class Checkpoint {
     /** @param saved how many changes it holds */
     private record Taken(LoadedVolume volume, long version, String id, long saved) {}
 
+    /** That of a long job, as an agent passes it to its successor. An upgrade waits until any other run's writes stay. */
+    record Saved(String id, long saved, boolean isProvisional, boolean owesFolders) {}
+
     private final HeldVolume held;
     private @Nullable Taken forNextRun;
     private @Nullable Taken ofRun;
@@ -82,6 +85,26 @@ final class Checkpoint {
             return ofEarlierRun;
         }
         return ofRun.volume().isProvisional() || ofRun.volume().saved() == ofRun.saved() ? null : ofRun;
+    }
+
+    @Nullable
+    Saved save() {
+        return ofRun == null
+                ? null
+                : new Saved(ofRun.id(), ofRun.saved(), ofRun.volume().isProvisional(), withNewFolders != null);
+    }
+
+    void restore(Saved saved, Definition version) {
+        LoadedVolume volume = held.forRunOf(version);
+        if (volume == null) {
+            return;
+        }
+        ofRun = new Taken(volume, version.version(), saved.id(), saved.saved());
+        withNewFolders = saved.owesFolders() ? version : null;
+        if (saved.isProvisional()) {
+            volume.setNextMount(new LoadedVolume.Terms(null, saved.id()));
+            volume.runLaunched();
+        }
     }
 
     /** What to add to the cause of the last run's failure. It is empty if the volume is as it was. */

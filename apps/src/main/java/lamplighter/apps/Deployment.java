@@ -35,6 +35,9 @@ final class Deployment {
     }
 
     void begin() {
+        if (usage.app.versions.rejoinTrial(next, this::end)) {
+            return;
+        }
         String objection = tenure.isSuspended() ? App.IS_SUSPENDED : box.objectionTo(next);
         Preparer preparer = box.host.preparer();
         if (objection != null || usage.app.runs(next)) {

@@ -529,7 +529,7 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** Whether closing it would lose nothing, and hold up nobody. */
     boolean isIdle() {
-        return isAtRest() && !phase.hasRun() && (loaded == null || !loaded.isOpen() || loaded.isSettled());
+        return isAtRest(false) && !phase.hasRun() && (loaded == null || !loaded.isOpen() || loaded.isSettled());
     }
 
     long memoryBytes() {
@@ -554,12 +554,13 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     // An upgrade in place.
 
-    /** False during an opening or a last save, and while writes are provisional. */
-    boolean isAtRest() {
+    /** False during an opening or a last save, and while writes are provisional, unless they are a long job's. */
+    boolean isAtRest(boolean hasLongJob) {
         return errands == 0
                 && switch (phase) {
                     case VolumePhase.Resting _ -> loaded == null || !loaded.isProvisional();
-                    case VolumePhase.InUse _, VolumePhase.Stopping _ -> loaded != null && !loaded.isProvisional();
+                    case VolumePhase.InUse _, VolumePhase.Stopping _ ->
+                        loaded != null && (hasLongJob || !loaded.isProvisional());
                     case VolumePhase.Saving _, VolumePhase.Replacing _ -> false;
                 };
     }

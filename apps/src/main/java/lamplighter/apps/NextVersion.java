@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.DeployFailure;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class NextVersion {
     private record Trial(Definition definition, Consumer<Optional<DeployFailure>> failure) {}
 
+    /** A trial that an earlier agent began, until this agent has begun its deploy again. */
+    private record Inherited(long version, CompletableFuture<Optional<DeployFailure>> verdict) {}
+
     /**
      * A version that did not start.
      *
@@ -35,6 +39,7 @@ final class NextVersion {
 
     private @Nullable Setback setback;
     private volatile @Nullable Trial trial;
+    private @Nullable Inherited inherited;
 
     Definition next() {
         if (trial != null) {
@@ -166,6 +171,27 @@ final class NextVersion {
 
     void tryOut(Definition definition, Consumer<Optional<DeployFailure>> failure) {
         trial = new Trial(definition, failure);
+    }
+
+    void inheritTrial(Definition version) {
+        inherited = new Inherited(version.version(), new CompletableFuture<>());
+        tryOut(version, inherited.verdict()::complete);
+    }
+
+    /** Returns whether an earlier agent began the trial of that version. Its verdict may have come already. */
+    boolean rejoinTrial(Definition version, Consumer<Optional<DeployFailure>> failure) {
+        Inherited begun = inherited;
+        inherited = null;
+        if (begun == null || begun.version() != version.version()) {
+            return false;
+        }
+        var _ = begun.verdict().thenAccept(failure);
+        return true;
+    }
+
+    /** Whether a newer version than that one is next, and would start otherwise. */
+    boolean hasOvertaken(Definition run) {
+        return next().version() > run.version() && !next().startsAs(run);
     }
 
     /** Any thread may ask. */

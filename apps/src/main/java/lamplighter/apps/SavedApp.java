@@ -30,7 +30,12 @@ public record SavedApp(
         @Nullable Life life) {
 
     /** All that an app's state machine holds beside its run. */
-    public record Life(Phase.Name phase, Wants.Saved wants, Job.Saved job, LoadedVolume.@Nullable Saved volume) {}
+    public record Life(
+            Phase.Name phase,
+            Wants.Saved wants,
+            Job.Saved job,
+            LoadedVolume.@Nullable Saved volume,
+            Checkpoint.@Nullable Saved checkpoint) {}
 
     /** An app that has no run, but is wanted or has a job. */
     public record Asleep(int slot, AppId id, Life life) {}

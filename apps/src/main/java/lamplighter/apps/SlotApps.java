@@ -138,7 +138,8 @@ final class SlotApps {
     }
 
     boolean isAtRest() {
-        return apps.values().stream().allMatch(usage -> usage.app.volume.isAtRest());
+        return apps.values().stream()
+                .allMatch(usage -> usage.app.volume.isAtRest(usage.app.phase() instanceof Phase.Working));
     }
 
     Stream<SavedApp> save(CarriedRequests carried) {
@@ -428,6 +429,7 @@ final class SlotApps {
         if (usage == null) {
             done.run();
         } else {
+            usage.app.endWorkingTrial();
             usage.app.awaitNextImage(() -> {
                 if (app.tenure().isOpen()) {
                     endRun(app, done);

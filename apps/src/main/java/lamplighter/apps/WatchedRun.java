@@ -84,7 +84,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
     /** One that an earlier agent launched. */
     WatchedRun(App app, AppHost host, AppTenure ofApp, SavedApp saved) {
         this.app = app;
-        onTrial = false; // An upgrade waits for every deploy.
+        onTrial = ofApp.workingTrial() != null; // An upgrade waits for every other deploy.
         this.host = host;
         traffic = host.traffic();
         activity = new Activity(traffic);

@@ -17,7 +17,6 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.JobResult.Status;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one box makes of the times in an app's schedule. */
 class JobTest {
@@ -249,7 +248,6 @@ class JobTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/hung-jobs-deploy-holds-its-app.md", withExceptions = Gap.class)
     void aRestartEndsSuchADeploy() {
         var verdicts = new ArrayList<Optional<DeployFailure>>();
         start();
@@ -260,9 +258,39 @@ class JobTest {
         box.apps.restart(job, () -> {});
         box.pass(100);
 
-        if (verdicts.isEmpty()) {
-            throw new Gap();
-        }
+        assertThat(verdicts).containsExactly(Optional.of(DeployFailure.ofBox("a later command ended its job")));
+        assertThat(box.runs).hasSize(2);
+        assertThat(box.awake()).isEmpty();
+    }
+
+    @Test
+    void aSetLetsItFinishUntilTheNewVersionHasAVisitor() {
+        start("image", "deaf");
+        box.pass(40);
+        job.definition = definition(2);
+        job.startSleep = 0;
+        box.apps.redefine(job, new NextRun(job.definition, null), () -> {});
+        box.pass(40);
+        assertThat(job.job.status()).isEqualTo(Status.RUNNING);
+
+        job.visit();
+        box.pass(5);
+
+        assertThat(job.answers).containsExactly("200 from version 2");
+    }
+
+    @Test
+    void orIsAlwaysOn() {
+        start("image", "deaf");
+        box.pass(40);
+        job.definition = definition(2, "always-on", "on");
+        job.startSleep = 0;
+
+        box.apps.redefine(job, new NextRun(job.definition, null), () -> {});
+        box.pass(5);
+
+        assertThat(box.runs).hasSize(2);
+        assertThat(box.awake()).containsExactly("job");
     }
 
     static final class Gap extends AssertionError {

@@ -189,6 +189,7 @@ final class BoxUpgrade implements Upgradable {
         if (toGuard.isEmpty()
                 || !toGuard.equals(guard.pipe())
                 || !agent.apps.areAtRest()
+                || box.settle() != null // A deploy's job may have ended while only the protocol stood still.
                 || (launcher != null && !launcher.isAtRest())) {
             return null;
         }

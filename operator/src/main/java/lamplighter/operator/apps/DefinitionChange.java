@@ -66,6 +66,8 @@ final class DefinitionChange {
     /** A deploy that has followed its app is ordered again within a moment, unless the box that moved it has died. */
     private static final Duration ORDERED_AGAIN_WITHIN = Duration.ofSeconds(15);
 
+    private static final Duration OVERTAKING_GAP = Duration.ofSeconds(5);
+
     private final Context context;
     private final HostChanges changes;
     private final AppRegistry registry;
@@ -101,6 +103,7 @@ final class DefinitionChange {
     private @Nullable Member home;
 
     private @Nullable LocalTick unorderedSince;
+    private LocalTick overtookAt = LocalTick.LONG_AGO;
 
     /**
      * A lookup's change has been found made, and the next order only awaits the owner's word. The bucket has a box's write a moment before
@@ -213,6 +216,9 @@ final class DefinitionChange {
                 && !intent.isLastIn(versions)
                 && !conditions().admit(AppDefinitions.tagOf(app, versions))) {
             return refuse(versions, ConditionCheck.failed("app %s has changed since it was read".formatted(app)));
+        } else if (isHeldUpByAJob(versions, read.roster()) && context.elapsed(overtookAt, OVERTAKING_GAP)) {
+            overtookAt = context.now();
+            return after(() -> overtake(read, versions.lastAsked()));
         } else if (versions.deploying() != null) {
             return awaitDeploy(read, binding, versions.lastAsked());
         }
@@ -292,6 +298,27 @@ final class DefinitionChange {
                 || ((given.lacksDigest() || mayGetFolders)
                         && roster.format() >= Format.V4
                         && roster.hasBoxFor(given.constraint()));
+    }
+
+    /** A job may hang for its whole {@code job-timeout}, and this change may be what mends it. */
+    private boolean isHeldUpByAJob(Versions versions, Roster roster) {
+        Versions.Attempt underWay = versions.deploying();
+        return underWay != null
+                && !underWay.onlySets()
+                && underWay.definition().schedule().isPresent()
+                && !requireNonNull(intent).isLastIn(versions)
+                && roster.format() >= Format.V5;
+    }
+
+    private CompletableFuture<?> overtake(AppRegistry.Read read, long version) {
+        return changes.orders()
+                .giveWith(
+                        rowIn(read),
+                        read.catalog(),
+                        new Order.Define(app.id(), context.uniqueId(), version),
+                        began.plus(limit).leftAt(context.now()),
+                        (binding, _, _) ->
+                                binding.ordersDeployOf(app.id()) ? Optional.of(List.of()) : Optional.empty());
     }
 
     /** Nobody would end a deploy that has lost its order on the way to another slot. */

@@ -92,6 +92,14 @@ public interface AppTenure {
         return false;
     }
 
+    /** The version whose run is a deploy's job that has outlasted the start timeout, or null. An upgrade in place carries it over. */
+    default @Nullable Definition workingTrial() {
+        return null;
+    }
+
+    /** Any thread may call. */
+    default void setWorkingTrial(@Nullable Definition version) {}
+
     /** What the latest of its routes said, for a run of that version. */
     default @Nullable Routed routed(long version) {
         return null;

@@ -47,6 +47,11 @@ final class HeldApp implements AppTenure {
 
     private volatile boolean awaitsTurn;
     private volatile @Nullable JobResult lastJob;
+    private volatile @Nullable Definition workingTrial;
+
+    /** The trial that an earlier agent began. Its tag may name another build by now, so it is not looked up again. */
+    private @Nullable Definition inheritedTrial;
+
     private volatile long strayedVersion = -1;
     private volatile boolean admits = true;
     private volatile boolean mayCommit = true;
@@ -59,16 +64,37 @@ final class HeldApp implements AppTenure {
         this.app = app;
     }
 
-    record Saved(AppRef app, long generation, @Nullable Route latest) {}
+    record Saved(
+            AppRef app,
+            long generation,
+            @Nullable Route latest,
+            @Nullable Definition workingTrial) {}
 
     HeldApp(OwnershipContext ownership, Holding holding, Saved saved) {
         this(ownership, holding, saved.app());
         latest = saved.latest();
+        workingTrial = saved.workingTrial();
+        inheritedTrial = workingTrial;
         raiseTo(saved.generation());
     }
 
     Saved saved() {
-        return new Saved(app, generation(), latest);
+        return new Saved(app, generation(), latest, workingTrial);
+    }
+
+    @Nullable
+    Definition inheritedTrial() {
+        return inheritedTrial;
+    }
+
+    @Override
+    public @Nullable Definition workingTrial() {
+        return workingTrial;
+    }
+
+    @Override
+    public void setWorkingTrial(@Nullable Definition version) {
+        workingTrial = version;
     }
 
     @Override

@@ -92,6 +92,9 @@ final class HeldDefinitions {
             if (app == null) {
                 done.run();
                 return;
+            } else if (order.overtakes() > 0) {
+                overtake(app, order.overtakes(), done);
+                return;
             }
             app.noteSuspension(state);
             if (versions.isSuspended()) {
@@ -111,6 +114,15 @@ final class HeldDefinitions {
         });
     }
 
+    private void overtake(HeldApp app, long version, Runnable done) {
+        Definition job = app.workingTrial();
+        if (job != null && job.version() == version) {
+            ownership.apps().restart(app, done);
+        } else {
+            done.run();
+        }
+    }
+
     void deploy(Order.Deploy order, Runnable done) {
         read(order.app().id(), state -> {
             Versions.Attempt asked = state.versions().deploying();
@@ -121,6 +133,14 @@ final class HeldDefinitions {
                 return;
             } else if (order.mayMove() && mustLeaveFor(asked.definition().constraint())) {
                 move(order, asked.definition(), done);
+                return;
+            }
+            Optional<Definition> inherited = Optional.ofNullable(
+                            holding.held(order.app().id()))
+                    .map(HeldApp::inheritedTrial)
+                    .filter(trial -> trial.version() == asked.definition().version());
+            if (inherited.isPresent()) {
+                carryOut(order, asked.with(inherited.get()), done);
                 return;
             }
             Definition draft = withKnownSecrets(
@@ -244,6 +264,13 @@ final class HeldDefinitions {
             }
         }
         done.run();
+    }
+
+    /** Whether that order is a deploy which waits only for the end of a long job. */
+    boolean awaitsJob(Order order) {
+        HeldApp app =
+                order instanceof Order.Deploy deploy ? holding.held(deploy.app().id()) : null;
+        return app != null && app.workingTrial() != null;
     }
 
     /** Whether the next write has it. */

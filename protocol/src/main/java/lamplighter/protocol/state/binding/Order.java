@@ -105,8 +105,20 @@ public sealed interface Order {
     /** Takes a lost page out of the tree, once the binding has all that its apps need. Until then, any app whose id falls in it is lost. */
     record WriteOff(Branch page) implements Order {}
 
-    /** Takes up the app's definition, which has been changed. */
-    record Define(AppId app, String request) implements Order {}
+    /**
+     * Takes up the app's definition, which has been changed.
+     *
+     * @param overtakes if not 0, a change waits for the deploy of that version, and only asks the owner to end its job if that has outlasted
+     *     the start timeout
+     */
+    record Define(
+            AppId app,
+            String request,
+            @Format5 @JsonSetter(nulls = Nulls.AS_EMPTY) long overtakes) implements Order {
+        public Define(AppId app, String request) {
+            this(app, request, 0);
+        }
+    }
 
     /**
      * Carries out the {@linkplain lamplighter.protocol.state.app.Versions#deploying change} that came with this order. The write that takes it out says how that ended.

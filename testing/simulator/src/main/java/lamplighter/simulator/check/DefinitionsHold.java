@@ -320,7 +320,7 @@ final class DefinitionsHold extends Checker {
         }
     }
 
-    /** What one more of the commands so far could make of any of these. A deploy needs a release that starts. */
+    /** What one more of the commands so far could make of any of these. A deploy needs a release that starts, or a job that succeeds. */
     private List<Definition> successors(AppRow app, List<Definition> bases, long version) {
         var possible = new LinkedHashSet<Definition>();
         for (DefinitionCommand command : asked.getOrDefault(app.name(), List.of())) {
@@ -328,7 +328,9 @@ final class DefinitionsHold extends Checker {
                     .flatMap(base -> asAsked(command.verb(), base.with(version, command.keys())))
                     .filter(next -> command.verb() != Verb.ROLLBACK
                             && (command.verb() != Verb.DEPLOY
-                                    || Release.of(next).starts()))
+                                    || Release.of(next).starts()
+                                    || (Release.of(next) == Release.JOB
+                                            && next.schedule().isPresent())))
                     .forEach(possible::add);
         }
         return List.copyOf(possible);

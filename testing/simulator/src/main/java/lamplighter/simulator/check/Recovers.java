@@ -5,10 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.catalog.AppRow;
@@ -18,7 +16,6 @@ import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
-import lamplighter.simulator.fleet.Release;
 import lamplighter.simulator.fleet.SimulatedFleet;
 
 /** Once the faults have healed, every change has ended, and every hostname has an owner that would serve it, and is served through every edge if its app fits somewhere. */
@@ -33,9 +30,6 @@ public final class Recovers extends Checker {
 
     /** Those whose latest answer was that refusal. */
     private final Set<HostRow> overloaded = new HashSet<>();
-
-    /** Jobs of an earlier version, which a {@code set} does not stop. Each of their apps is judged once the job's time is up. */
-    private final Map<RunTenure, BoxMachine> earlierJobs = new LinkedHashMap<>();
 
     public Recovers(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
@@ -76,35 +70,6 @@ public final class Recovers extends Checker {
             }
             fleet.runFor(ROUND);
         }
-        if (!earlierJobs.isEmpty()) {
-            earlierJobs.forEach(this::awaitEnd);
-            new Recovers(fleet, history).within(limit);
-        }
-    }
-
-    private void awaitEnd(RunTenure job, BoxMachine box) {
-        if (!fleet.runUntil(
-                () -> !box.agent().apps().awake().contains(job),
-                job.definition().jobTimeout())) {
-            throw broken("%s has outlasted its job-timeout on %s".formatted(job.app(), box));
-        }
-    }
-
-    private boolean noteEarlierJob(AppRow app) {
-        IncarnationHistory owner = history.owner(app.slot());
-        if (owner == null) {
-            return false;
-        }
-        Optional<RunTenure> job = owner.agent().apps().awake().stream()
-                .filter(run -> run.app().equals(app.ref())
-                        && run.definition().schedule().isPresent()
-                        && !run.definition().alwaysOn().orElse(false)
-                        && !Release.of(run.definition()).starts()
-                        && run.definition().version()
-                                < history.versionsOf(app).current().version())
-                .findFirst();
-        job.ifPresent(run -> earlierJobs.put(run, owner.agent().machine()));
-        return job.isPresent();
     }
 
     /** This check asks for every app at once, and a box gives each start a core. So a hostname may wait its turn at its own box. */
@@ -145,8 +110,7 @@ public final class Recovers extends Checker {
         if (edgeNumber < fleet.edges().size() && (app == null || isDueToRun(app))) {
             EdgeMachine edge = fleet.edges().get(edgeNumber);
             edge.request(row.name().replace("*", "any"), false, answer -> {
-                if (answer instanceof Answer.Served
-                        || (answer instanceof Answer.AppFailed && app != null && noteEarlierJob(app))) {
+                if (answer instanceof Answer.Served) {
                     probe(row, edgeNumber + 1, complaints);
                 } else {
                     awaited.remove(row);

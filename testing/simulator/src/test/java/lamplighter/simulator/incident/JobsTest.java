@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.JobResult.Status;
@@ -17,6 +18,7 @@ import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.BoxSize;
+import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.JobSpec;
 import lamplighter.simulator.fleet.Observer;
@@ -24,6 +26,7 @@ import lamplighter.simulator.fleet.Release;
 import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scheduled job keeps its result and its count of tries, whatever becomes of its box. */
@@ -155,19 +158,52 @@ class JobsTest extends Incident {
     }
 
     @Test
-    void aServerThatIsSetWhileAJobHangsServesOnceThatHasTimedOut() {
+    void aServerThatIsSetWhileAJobHangsServesItsFirstVisitor() {
         open(3, 1);
         set(Map.of("image", "shop:NEVER_LISTENS", "schedule", "* * * * *", "job-timeout", "5m"));
         owner().powerOff();
         runFor(120);
         set(Map.of("image", "shop:GOOD"));
-        assertThat(get()).isInstanceOf(Answer.AppFailed.class);
-        long setAt = fleet.world().now();
 
-        everythingIsServed();
-
-        assertThat(secondsSince(setAt)).isBetween(120.0, 300.0);
         assertThat(get()).isInstanceOf(Answer.Served.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SET", "DEPLOY"})
+    void aChangeEndsADeployWhoseJobHangs(DefinitionCommand.Verb verb) {
+        Command deploy = deployJob(Release.NEVER_LISTENS, Map.of());
+        runFor(5);
+
+        complete(fleet.operator()
+                .change(new DefinitionCommand(
+                        verb, "job", Map.of("image", Release.JOB.image("mended"), "env.JOB_SECONDS", "1"))));
+
+        runUntil(deploy::isOver);
+        assertThat(deploy.wasRefusedWith("a later command ended its job")).isTrue();
+    }
+
+    @Test
+    void anUpgradeInPlaceCarriesADeploysJobOver() {
+        Command deploy = deployJob(Release.JOB, Map.of("env.JOB_SECONDS", "60"));
+        runFor(35);
+
+        upgrade(runs.getLast());
+        upgrade(runs.getLast());
+
+        assertThat(deploy.isOver()).isFalse();
+        complete(deploy);
+        assertThat(runs).hasSize(2);
+    }
+
+    /** Returns once the deploy's run has begun. */
+    private Command deployJob(Release release, Map<String, String> moreKeys) {
+        begin(new JobSpec(Release.JOB, 1, 3600, 3));
+        runFor(5);
+        var keys = new TreeMap<>(moreKeys);
+        keys.put("image", release.image("next"));
+        Command deploy = fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.DEPLOY, "job", keys));
+        runUntil(() -> runs.size() == 2);
+        return deploy;
     }
 
     private void set(Map<String, String> keys) {
