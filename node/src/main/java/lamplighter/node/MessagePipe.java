@@ -1,5 +1,6 @@
 package lamplighter.node;
 
+import java.util.List;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -7,9 +8,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ public final class MessagePipe<Out> {
 
     private final int input;
     private final int output;
-    private final BlockingQueue<Out> outbox = new LinkedBlockingQueue<>(MAX_QUEUED);
+    private final BlockingDeque<Out> outbox = new LinkedBlockingDeque<>(MAX_QUEUED);
     private final AtomicInteger unsent = new AtomicInteger();
     private final CompletableFuture<Void> broken = new CompletableFuture<>();
     private final Thread writer =
@@ -66,6 +67,14 @@ public final class MessagePipe<Out> {
             if (!outbox.offer(message)) {
                 broken.complete(null);
             }
+        }
+    }
+
+    /** Puts these ahead of all that waits. Only before it is opened. */
+    public void sendFirst(List<Out> messages) {
+        unsent.addAndGet(messages.size());
+        if (!messages.reversed().stream().allMatch(outbox::offerFirst)) {
+            broken.complete(null);
         }
     }
 

@@ -108,7 +108,7 @@ class LogsIT {
 
     @Test
     void aCustomerSeesWhyADeployFailedAndWhyARunCrashedOnAnotherBox() {
-        Daemon a = box("a", "--log-format=json", "--pool=first");
+        Daemon a = box("a", "--log-format=json");
         Daemon first = edge("e1");
         awaitServed(first, "a");
         String id = cluster.json("apps", "show", APP).path("id").asText();
@@ -132,9 +132,6 @@ class LogsIT {
                         + "\"message\":\"app %1$s: segmentation fault\"")
                 .formatted(APP, id));
 
-        // It also keeps the guard: one with no run gives way after an upgrade, and its lines go with it.
-        cluster.ok("apps", "create", "neighbour", "pools=first", "always-on=on");
-        a.awaitLog("app neighbour woke");
         box("b");
         cluster.awaitSettled(2);
         cluster.okOnceReached("apps", "move", APP, "--to", "b");
@@ -152,7 +149,6 @@ class LogsIT {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/idle-guard-takes-its-lines.md", withExceptions = Gap.class)
     void theLinesOfAnIdleBoxOutlastItsUpgrade() {
         Daemon a = box("a");
         Daemon edge = edge("e1");
@@ -163,16 +159,18 @@ class LogsIT {
                 .until(() ->
                         !texts(read(edge, "?last=10").path("entries"), "end").isEmpty());
 
+        JsonNode before = read(edge, "?last=10");
+
         Installed.upgrade(a);
         await().atMost(Cluster.PATIENCE).until(() -> !guard.isAlive());
 
-        if (texts(read(edge, "?last=10").path("entries"), "stdout").isEmpty()) {
-            throw new Gap();
-        }
-    }
-
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
+        await().atMost(Cluster.PATIENCE)
+                .untilAsserted(() -> assertThat(read(edge, "?last=10").path("entries")).isEqualTo(before.path("entries")));
+        cluster.ok("apps", "resume", APP);
+        awaitServed(edge, "a");
+        JsonNode since = await().atMost(Cluster.PATIENCE)
+                .until(() -> read(edge, "?since=" + before.path("cursor").asText()).path("entries"), lines -> !lines.isEmpty());
+        assertThat(texts(since, "gap")).isEmpty();
     }
 
     private Daemon box(String name, String... more) {

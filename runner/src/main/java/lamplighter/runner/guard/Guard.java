@@ -137,6 +137,7 @@ final class Guard {
             }
             case ToGuard.ReadOutput(String question, OutputQuery query) ->
                 readers.read(query, page -> agent.send(new ToAgent.Output(question, page)));
+            case ToGuard.InheritOutput old -> output.inherit(old.app(), old.lines(), old.missed());
             case ToGuard.Left left -> runsThread.execute(() -> left.apps().forEach(output::left));
             case ToGuard.Ping _ -> agent.send(new ToAgent.Alive(pulse.hasStopped()));
             case ToGuard.Dismiss _ -> {

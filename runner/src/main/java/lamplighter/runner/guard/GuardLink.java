@@ -545,16 +545,27 @@ public final class GuardLink implements AppGuard {
         GuardProcess last = guard();
         if (replaceGuard()) {
             GuardProcess next = guard();
-            last.send(new ToGuard.Dismiss());
-            // They share the folder of images, so the next is set up only when the last is gone.
-            var gone = new CompletableFuture<Void>();
-            var _ = (runner == null ? ready : gone).thenRun(() -> watch(next));
-            var _ = last.broken()
-                    .copy()
-                    .completeOnTimeout(null, TO_EXIT.toMillis(), MILLISECONDS)
-                    .thenRunAsync(() -> last.kill(List.of(), () -> gone.complete(null)), scheduler);
+            last.send(new ToGuard.Lapse(true, null)); // Its keeper is to send nothing more.
+            var lines = last.format() >= Format.V4
+                    ? output.copyFrom(last::send)
+                    : CompletableFuture.completedFuture(List.<ToGuard>of());
+            var _ = lines.thenAccept(copies -> {
+                next.pipe().sendFirst(copies);
+                dismissFor(last, next);
+            });
             volumes.guardGivesWay();
         }
+    }
+
+    private void dismissFor(GuardProcess last, GuardProcess next) {
+        last.send(new ToGuard.Dismiss());
+        // They share the folder of images, so the next is set up only when the last is gone.
+        var gone = new CompletableFuture<Void>();
+        var _ = (runner == null ? ready : gone).thenRun(() -> watch(next));
+        var _ = last.broken()
+                .copy()
+                .completeOnTimeout(null, TO_EXIT.toMillis(), MILLISECONDS)
+                .thenRunAsync(() -> last.kill(List.of(), () -> gone.complete(null)), scheduler);
     }
 
     private void noteCleanedUp() {

@@ -1,5 +1,6 @@
 package lamplighter.runner.guard;
 
+import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +52,17 @@ public final class OutputLink {
 
     /** From any thread. It fails if the guard gives no answer in time. */
     public CompletableFuture<OutputPage> read(OutputQuery query) {
+        return read(query, guard);
+    }
+
+    /** Reads the lines of a guard that gives way. Completes with what to tell the next. */
+    CompletableFuture<List<ToGuard>> copyFrom(Consumer<ToGuard> last) {
+        var apps = new LinkedHashSet<>(present.sequencedKeySet().reversed());
+        pastStays().reversed().forEach(stay -> apps.add(stay.app()));
+        return new OutputCopy(apps, query -> read(query, last), scheduler).run();
+    }
+
+    private CompletableFuture<OutputPage> read(OutputQuery query, Consumer<ToGuard> asked) {
         var page = new CompletableFuture<OutputPage>().orTimeout(OutputQuery.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         // Not a count: the answer to an earlier agent's question would go to another app's reader.
         String id = UUID.randomUUID().toString();
@@ -60,7 +72,7 @@ public final class OutputLink {
             } else if (guardKeepsOutput.getAsBoolean()) {
                 questions.put(id, page);
                 var _ = page.whenCompleteAsync((_, _) -> questions.remove(id), scheduler);
-                guard.accept(new ToGuard.ReadOutput(id, query));
+                asked.accept(new ToGuard.ReadOutput(id, query));
             } else {
                 page.complete(OutputPage.refused("has a guard of 0.6.1, which keeps no output; restart the box"));
             }

@@ -1,5 +1,6 @@
 package lamplighter.runner.guard;
 
+import lamplighter.protocol.state.link.OutputLine;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.keeper.ToKeeper;
@@ -71,6 +72,13 @@ public sealed interface ToGuard {
 
     /** Answered by {@link ToAgent.Output}. A guard of 0.6.1 knows neither this nor {@link Left}. */
     record ReadOutput(String question, OutputQuery query) implements ToGuard {}
+
+    /**
+     * An app's lines from the guard that gave way to this one. They come even before {@link Setup}.
+     *
+     * @param missed whether that guard had dropped earlier ones
+     */
+    record InheritOutput(AppId app, List<OutputLine> lines, boolean missed) implements ToGuard {}
 
     /** The box has given these apps up. */
     record Left(List<AppId> apps) implements ToGuard {}

@@ -1,5 +1,7 @@
 package lamplighter.runner.output;
 
+import lamplighter.protocol.state.link.OutputLine;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
@@ -29,6 +31,11 @@ public final class KeptOutput {
     /** Its lines are the operator's program's, and go only to the log. */
     public RunOutput ofPreparation(AppRef app) {
         return new RunOutput(app.name(), app.id(), rate, null, completedFuture(true));
+    }
+
+    /** Takes an earlier guard's lines, before any run of this one. */
+    public void inherit(AppId app, List<OutputLine> lines, boolean missed) {
+        recent.inherit(app, lines, missed);
     }
 
     /** The box has given the app up, and its runs are gone. */

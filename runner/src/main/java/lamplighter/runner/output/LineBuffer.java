@@ -51,6 +51,11 @@ final class LineBuffer {
                 .put(text);
     }
 
+    void noteDroppedBefore(OutputLine first) {
+        droppedGeneration = first.generation();
+        droppedPosition = first.position() - 1;
+    }
+
     /** Drops the oldest lines, but never the last. */
     void shrinkTo(int capacity) {
         if (capacity() > capacity && records.position() - last <= capacity) {

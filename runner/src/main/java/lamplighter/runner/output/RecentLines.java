@@ -1,5 +1,6 @@
 package lamplighter.runner.output;
 
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import lamplighter.protocol.state.app.AppId;
@@ -31,14 +32,26 @@ final class RecentLines {
     }
 
     synchronized void add(AppId app, OutputLine.Kind kind, long generation, long version, String text) {
+        add(app, new OutputLine(kind, System.currentTimeMillis(), generation, ++position, version, text), false);
+    }
+
+    /** They keep their positions, so a reader's cursor holds. */
+    synchronized void inherit(AppId app, List<OutputLine> lines, boolean missed) {
+        lines.forEach(line -> add(app, line, missed));
+    }
+
+    private void add(AppId app, OutputLine line, boolean followsAGap) {
         LineBuffer lines = apps.get(app);
         if (lines == null) {
             lines = new LineBuffer();
+            if (followsAGap) {
+                lines.noteDroppedBefore(line);
+            }
             bytes += OVERHEAD_BYTES + lines.capacity();
         }
         apps.putLast(app, lines);
         bytes -= lines.capacity();
-        lines.add(new OutputLine(kind, System.currentTimeMillis(), generation, ++position, version, text));
+        lines.add(line);
         bytes += lines.capacity();
         if (bytes > MOST_BYTES) {
             makeRoom();

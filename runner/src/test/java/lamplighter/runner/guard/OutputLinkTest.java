@@ -1,5 +1,9 @@
 package lamplighter.runner.guard;
 
+import lamplighter.protocol.state.link.OutputLine.Kind;
+import lamplighter.protocol.state.link.OutputLine;
+import java.util.stream.Stream;
+import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -61,6 +65,28 @@ class OutputLinkTest {
         onItsThread(() ->
                 next.received(new ToAgent.Output(((ToGuard.ReadOutput) sent.getFirst()).question(), OutputPage.EMPTY)));
         assertThat(page).isNotCompleted();
+    }
+
+    @Test
+    void theCopyForTheNextGuardHasEveryPageAndTheLastWords() {
+        List<OutputLine> lines = Stream.of(Kind.STDOUT, Kind.STDERR, Kind.END)
+                .map(kind -> new OutputLine(kind, 0, 7, 10 + kind.ordinal(), 1, "text"))
+                .toList();
+        var pages = new ArrayDeque<>(List.of(
+                new OutputPage(lines.subList(0, 1), false, true, true, null),
+                new OutputPage(lines.subList(1, 2), true, false, false, null),
+                new OutputPage(lines.subList(2, 3), true, false, false, null)));
+        link.runs(id(1), 3, 7);
+        link.left(_ -> true);
+
+        List<ToGuard> copies = CompletableFuture.supplyAsync(
+                        () -> link.copyFrom(order -> link.received(
+                                new ToAgent.Output(((ToGuard.ReadOutput) order).question(), pages.remove()))),
+                        thread)
+                .join()
+                .join();
+
+        assertThat(copies).containsExactly(new ToGuard.InheritOutput(id(1), lines, true));
     }
 
     @Test
