@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers get of an app's output, held to what the app wrote. */
 @Timeout(420)
@@ -165,11 +164,15 @@ class LogsIT {
         await().atMost(Cluster.PATIENCE).until(() -> !guard.isAlive());
 
         await().atMost(Cluster.PATIENCE)
-                .untilAsserted(() -> assertThat(read(edge, "?last=10").path("entries")).isEqualTo(before.path("entries")));
+                .untilAsserted(
+                        () -> assertThat(read(edge, "?last=10").path("entries")).isEqualTo(before.path("entries")));
         cluster.ok("apps", "resume", APP);
         awaitServed(edge, "a");
         JsonNode since = await().atMost(Cluster.PATIENCE)
-                .until(() -> read(edge, "?since=" + before.path("cursor").asText()).path("entries"), lines -> !lines.isEmpty());
+                .until(
+                        () -> read(edge, "?since=" + before.path("cursor").asText())
+                                .path("entries"),
+                        lines -> !lines.isEmpty());
         assertThat(texts(since, "gap")).isEmpty();
     }
 

@@ -35,7 +35,8 @@ final class OutputCopy {
     private int reading;
 
     /** @param apps the most wanted first */
-    OutputCopy(Collection<AppId> apps, Function<OutputQuery, CompletableFuture<OutputPage>> guard, Scheduler scheduler) {
+    OutputCopy(
+            Collection<AppId> apps, Function<OutputQuery, CompletableFuture<OutputPage>> guard, Scheduler scheduler) {
         this.guard = guard;
         this.scheduler = scheduler;
         toRead = new ArrayDeque<>(apps);
@@ -54,7 +55,8 @@ final class OutputCopy {
     }
 
     private void read(OutputQuery query, List<OutputLine> lines, boolean missed) {
-        var _ = guard.apply(query).whenCompleteAsync((page, _) -> received(query.app(), page, lines, missed), scheduler);
+        var _ = guard.apply(query)
+                .whenCompleteAsync((page, _) -> received(query.app(), page, lines, missed), scheduler);
     }
 
     private void received(AppId app, @Nullable OutputPage page, List<OutputLine> lines, boolean missedBefore) {
@@ -67,7 +69,10 @@ final class OutputCopy {
         } else if (!page.lines().isEmpty() && (page.more() || !endsARun(lines.getLast()))) {
             // A run's pipes are drained after it is gone, so its last words may be on their way.
             OutputLine last = lines.getLast();
-            read(new OutputQuery(app, last.generation(), last.position(), OutputQuery.LONGEST_WAIT.toMillis()), lines, missed);
+            read(
+                    new OutputQuery(app, last.generation(), last.position(), OutputQuery.LONGEST_WAIT.toMillis()),
+                    lines,
+                    missed);
             return;
         }
         if (!lines.isEmpty()) {

@@ -1,10 +1,10 @@
 package lamplighter.runner.guard;
 
-import lamplighter.protocol.state.link.OutputLine;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import lamplighter.keeper.ToKeeper;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.link.OutputLine;
 import lamplighter.protocol.state.link.OutputQuery;
 import lamplighter.protocol.state.move.BucketMove;
 import lamplighter.runner.cgroups.Cgroup;

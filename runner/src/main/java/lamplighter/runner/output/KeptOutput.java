@@ -1,15 +1,15 @@
 package lamplighter.runner.output;
 
-import lamplighter.protocol.state.link.OutputLine;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.node.BootClock;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
+import lamplighter.protocol.state.link.OutputLine;
 import lamplighter.protocol.state.link.OutputLine.Kind;
 
 /**

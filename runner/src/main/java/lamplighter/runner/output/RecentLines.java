@@ -1,7 +1,7 @@
 package lamplighter.runner.output;
 
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.link.OutputLine;

@@ -1,17 +1,17 @@
 package lamplighter.runner.guard;
 
-import lamplighter.protocol.state.link.OutputLine.Kind;
-import lamplighter.protocol.state.link.OutputLine;
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.node.ProtocolThread;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.link.OutputLine;
+import lamplighter.protocol.state.link.OutputLine.Kind;
 import lamplighter.protocol.state.link.OutputPage;
 import lamplighter.protocol.state.link.OutputQuery;
 import lamplighter.protocol.state.link.PastStays.Stay;
