@@ -204,6 +204,7 @@ final class App {
         if (!isAwake()) {
             if (!isWanted()) {
                 nextImage.forgetFailure();
+                versions.forgetMissingImage();
             }
             if (!outcomes.isPausingUnasked()) {
                 wantIfAlwaysOn();

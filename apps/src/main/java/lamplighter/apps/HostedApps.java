@@ -1,5 +1,6 @@
 package lamplighter.apps;
 
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -410,6 +411,12 @@ public final class HostedApps implements Apps {
     public void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
 
         whileOpen(app.tenure(), slotApps -> slotApps.deploy(app, next, failure));
+    }
+
+    @Override
+    public void fetchAhead(AppRef app, Definition last, Definition next, BooleanSupplier isWanted, Runnable done) {
+        Preparer preparer = host.preparer();
+        traffic.execute(preparer == null ? done : () -> preparer.fetchAhead(app, last, next, isWanted, done));
     }
 
     @Override

@@ -137,6 +137,11 @@ final class NextVersion {
                 && fallBack(new Setback(next(), cause, false));
     }
 
+    /** Nobody waits for the app any more, and the registry may be back by its next start. */
+    void forgetMissingImage() {
+        setback = setback != null && setback.wasTried() ? setback : null;
+    }
+
     private boolean fallBack(Setback latest) {
         if (isFallingBack() || !hasFallback(latest.failed())) {
             return false;

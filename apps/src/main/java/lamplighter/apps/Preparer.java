@@ -229,6 +229,20 @@ public final class Preparer {
         });
     }
 
+    /** An app whose image the box lacks waits for a fetch in any case, and may never wake. */
+    void fetchAhead(AppRef app, Definition last, Definition next, BooleanSupplier isWanted, Runnable done) {
+        imageOnly.look(app, last, isAtHand -> {
+            if (isAtHand) {
+                fetchForDeploy(app, next, isWanted, failure -> {
+                    failure.ifPresent(why -> events.notPrepared(app.name(), why));
+                    done.run();
+                });
+            } else {
+                done.run();
+            }
+        });
+    }
+
     private void watch(BooleanSupplier isOver, BooleanSupplier isWanted, Runnable callOff) {
         if (isOver.getAsBoolean()) {
             return;

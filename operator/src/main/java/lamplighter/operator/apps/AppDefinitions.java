@@ -111,9 +111,9 @@ public final class AppDefinitions {
                         : CompletableFuture.failedFuture(refusal));
     }
 
-    /** Completes once the app's next run will be of the new version, and no run is left where that does not allow one. */
+    /** Completes once the app's next run will be of the new version, and no run is left where that does not allow one. A new image is fetched first. */
     public CompletableFuture<Defined> set(String name, Map<String, String> keys) {
-        return change(name, DefinitionChange.Kind.SET, keys, null, Order.USUAL_LIMIT);
+        return change(name, DefinitionChange.Kind.SET, keys, null, keys.containsKey("image") ? USUAL_DEPLOY_LIMIT : Order.USUAL_LIMIT);
     }
 
     /** Completes once a run of the new version is ready, even if the app was asleep. If it fails, the version before it stays. */

@@ -96,6 +96,9 @@ final class DefinitionChange {
     private boolean hasSteered;
     private boolean looksUp;
 
+    /** Whether a set names another build by its digest. Its box, if it has one, fetches that first. Only a draft can tell. */
+    private boolean fetchesFirst;
+
     /** Whether the next order leaves it to the owner to move the app. Only a draft can tell. */
     private boolean ownerMayMove;
 
@@ -163,7 +166,7 @@ final class DefinitionChange {
 
     CompletableFuture<AppDefinitions.Defined> runFrom(AppRegistry.Read read) {
         AppRow row = rowIn(read);
-        looksUp = !deploys() && asksForLookup(read.roster());
+        looksUp = !deploys() && (fetchesFirst || asksForLookup(read.roster()));
         if (looksUp) {
             FormatCheck.require(read.roster(), Format.V4, "setting an image by its tag with no deploy");
         } else if (requestId != null) {
@@ -216,7 +219,7 @@ final class DefinitionChange {
                 && !intent.isLastIn(versions)
                 && !conditions().admit(AppDefinitions.tagOf(app, versions))) {
             return refuse(versions, ConditionCheck.failed("app %s has changed since it was read".formatted(app)));
-        } else if (isHeldUpByAJob(versions, read.roster()) && context.elapsed(overtookAt, OVERTAKING_GAP)) {
+        } else if (mayBeHeldUpLong(versions, read.roster()) && context.elapsed(overtookAt, OVERTAKING_GAP)) {
             overtookAt = context.now();
             return after(() -> overtake(read, versions.lastAsked()));
         } else if (versions.deploying() != null) {
@@ -237,7 +240,16 @@ final class DefinitionChange {
                         && !next.constraint().equals(versions.current().constraint()));
         boolean leavesItToOwner =
                 deploys() && read.roster().format() >= Format.V4 && !isSteered(read, next.constraint());
-        if (kind == Kind.SET && !looksUp && intent.id() == null && versions.hasAsCurrent(next)) {
+        boolean namesAnotherBuild = kind == Kind.SET
+                && !asksForLookup(read.roster())
+                && next.digest() != null
+                && !next.digest().equals(versions.current().digest())
+                && read.roster().format() >= Format.V5
+                && binding.holder(read.roster()) != null;
+        if (fetchesFirst != namesAnotherBuild) {
+            fetchesFirst = namesAnotherBuild;
+            return after(Futures::done);
+        } else if (kind == Kind.SET && !looksUp && intent.id() == null && versions.hasAsCurrent(next)) {
             return Optional.of(List.of());
         } else if (!rowIn(read).defined()) {
             return after(() -> state.isDefined() ? registry.markDefined(app, null) : storeEmptyRecord(read));
@@ -300,12 +312,11 @@ final class DefinitionChange {
                         && roster.hasBoxFor(given.constraint()));
     }
 
-    /** A job may hang for its whole {@code job-timeout}, and this change may be what mends it. */
-    private boolean isHeldUpByAJob(Versions versions, Roster roster) {
+    /** A deploy's job may hang, as may the fetch for a set, and this change may be what mends it. */
+    private boolean mayBeHeldUpLong(Versions versions, Roster roster) {
         Versions.Attempt underWay = versions.deploying();
         return underWay != null
-                && !underWay.onlySets()
-                && underWay.definition().schedule().isPresent()
+                && (underWay.onlySets() || underWay.definition().schedule().isPresent())
                 && !requireNonNull(intent).isLastIn(versions)
                 && roster.format() >= Format.V5;
     }
@@ -404,8 +415,8 @@ final class DefinitionChange {
                 .withFoldersProvisional(
                         kind == Kind.SET && roster.format() >= Format.V5 && versions.leavesFoldersProvisional(keys));
         refusing(() -> DefinitionKeys.checkWhole(next));
-        // An image that is named by its digest needs no registry, so no box is asked about it now.
-        boolean isUnread = !isForItsBox()
+        // An image that is named by its digest needs no registry, so it is not looked up now.
+        boolean isUnread = (fetchesFirst || !isForItsBox())
                 && roster.format() >= Format.V4
                 && next.digest() != null
                 && (!next.digest().equals(versions.current().digest())

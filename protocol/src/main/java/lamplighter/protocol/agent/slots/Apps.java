@@ -1,5 +1,6 @@
 package lamplighter.protocol.agent.slots;
 
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +162,16 @@ public interface Apps {
 
     /** The app's definition has changed, for its next run. A run that may no longer be on this box has ended once this is done. */
     default void redefine(AppTenure app, NextRun next, Runnable done) {
+        done.run();
+    }
+
+    /**
+     * Fetches the image of a version that is about to be set, if the box has that of the last. A wake is then no slower than it was. Done
+     * even if the fetch fails.
+     *
+     * @param isWanted is asked on any thread
+     */
+    default void fetchAhead(AppRef app, Definition last, Definition next, BooleanSupplier isWanted, Runnable done) {
         done.run();
     }
 

@@ -63,6 +63,11 @@ final class HeldDefinitions {
 
     private static final Duration PIN_POLL = Duration.ofMillis(20);
 
+    private static final Duration FETCH_POLL = Duration.ofSeconds(1);
+
+    /** Of the image of a version that is to be set. It is completed on the protocol thread. */
+    private record Fetch(long version, CompletableFuture<Void> ended) {}
+
     private final OwnershipContext ownership;
     private final Holding holding;
     private final List<Unwritten> unwritten = new ArrayList<>(0);
@@ -71,6 +76,8 @@ final class HeldDefinitions {
 
     /** A version on trial may get more folders once its image is at hand. */
     private final Map<Order.Deploy, Definition> onTrial = new HashMap<>();
+
+    private final Map<Order.Deploy, Fetch> fetching = new HashMap<>();
 
     HeldDefinitions(OwnershipContext ownership, Holding holding) {
         this.ownership = ownership;
@@ -89,11 +96,11 @@ final class HeldDefinitions {
         read(order.app(), state -> {
             Versions versions = state.versions();
             HeldApp app = holding.held(order.app());
-            if (app == null) {
-                done.run();
+            if (order.overtakes() > 0) {
+                overtake(order, done);
                 return;
-            } else if (order.overtakes() > 0) {
-                overtake(app, order.overtakes(), done);
+            } else if (app == null) {
+                done.run();
                 return;
             }
             app.noteSuspension(state);
@@ -114,9 +121,16 @@ final class HeldDefinitions {
         });
     }
 
-    private void overtake(HeldApp app, long version, Runnable done) {
-        Definition job = app.workingTrial();
-        if (job != null && job.version() == version) {
+    /** A set is stored without its image, since the next change builds on it. A deploy whose job is long fails. */
+    private void overtake(Order.Define order, Runnable done) {
+        Map.copyOf(fetching).forEach((set, fetch) -> {
+            if (set.app().id().equals(order.app()) && fetch.version() == order.overtakes()) {
+                fetch.ended().complete(null);
+            }
+        });
+        HeldApp app = holding.held(order.app());
+        Definition job = app == null ? null : app.workingTrial();
+        if (app != null && job != null && job.version() == order.overtakes()) {
             ownership.apps().restart(app, done);
         } else {
             done.run();
@@ -147,6 +161,7 @@ final class HeldDefinitions {
                     order.app(), asked.definition(), state.versions().current());
             boolean mayGetFolders = draft.takesFoldersFromImage()
                     && !asked.rollsBack()
+                    && !(asked.onlySets() && draft.isIncomplete()) // Its first start reads them.
                     && ownership.apps().keepsVolumes();
             if (!draft.lacksDigest() && !mayGetFolders) {
                 carryOut(order, asked.with(draft), done);
@@ -223,7 +238,7 @@ final class HeldDefinitions {
             fail(order, VolumeKeys.needsContainers(ownership.self().box()), done);
             return;
         } else if (attempt.onlySets()) {
-            decide(order, done, new DefinitionEdit.SetNext(order.app(), attempt));
+            setOnceFetched(order, attempt, done);
             return;
         }
         // An order is placed above the app's fence, so its offset is as good as an edge's.
@@ -249,6 +264,37 @@ final class HeldDefinitions {
         ownership.apps().deploy(app, tried, failure -> onProtocolThread(() -> ended.accept(failure)));
     }
 
+    /** Until the version is stored, a wake is of the last one, so no visitor waits for the fetch. */
+    private void setOnceFetched(Order.Deploy order, Versions.Attempt attempt, Runnable done) {
+        Definition next = attempt.definition();
+        var fetched = new CompletableFuture<Void>();
+        var fetch = new Fetch(next.version(), fetched);
+        fetching.put(order, fetch);
+        var _ = fetched.thenRun(() -> {
+            if (fetching.remove(order, fetch) && mayGoOn(order)) {
+                decide(order, done, new DefinitionEdit.SetNext(order.app(), attempt));
+            }
+        });
+        read(order.app().id(), state -> {
+            Versions versions = state.versions();
+            Definition last = versions.next();
+            if (!versions.mayRun() || versions.isSuspended() || next.digest() == null || next.digest().equals(last.digest())) {
+                fetched.complete(null);
+                return;
+            }
+            ownership.apps().fetchAhead(order.app(), last, next, () -> !fetched.isDone(), () -> onProtocolThread(() -> fetched.complete(null)));
+            callOffOnceUnordered(order, fetched);
+        });
+    }
+
+    private void callOffOnceUnordered(Order.Deploy order, CompletableFuture<Void> fetched) {
+        if (!mayGoOn(order)) {
+            fetched.complete(null);
+        } else if (!fetched.isDone()) {
+            ownership.context().after(FETCH_POLL, () -> callOffOnceUnordered(order, fetched));
+        }
+    }
+
     /** A run that was stopped for a move has not failed. The write that lets the app go says that it was interrupted. */
     private void fail(Order.Deploy order, String cause, Runnable done) {
         if (mayGoOn(order)) {
@@ -266,11 +312,11 @@ final class HeldDefinitions {
         done.run();
     }
 
-    /** Whether that order is a deploy which waits only for the end of a long job. */
-    boolean awaitsJob(Order order) {
+    /** Whether that order is a deploy which waits only for the end of a long job, or a set that waits for its image. */
+    boolean mayTakeLong(Order order) {
         HeldApp app =
                 order instanceof Order.Deploy deploy ? holding.held(deploy.app().id()) : null;
-        return app != null && app.workingTrial() != null;
+        return (app != null && app.workingTrial() != null) || (order instanceof Order.Deploy set && fetching.containsKey(set));
     }
 
     /** Whether the next write has it. */

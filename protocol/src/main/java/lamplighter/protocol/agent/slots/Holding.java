@@ -182,13 +182,13 @@ public final class Holding implements Tenure {
         return requireNonNull(apps.get(app));
     }
 
-    /** Whether it is open, and has begun no order but fences and the deploys of long jobs. Those may never run out, and the next agent can begin them again. */
+    /** Whether it is open, and has begun no order but fences, and changes that wait for a job or an image. Those may never run out, and the next agent can begin them again. */
     boolean isSteady() {
         return isOpen()
                 && mayServeClaim
                 && binding.orders().stream()
                         .allMatch(order ->
-                                order instanceof Order.Fence || orders.mustWait(order) || definitions.awaitsJob(order));
+                                order instanceof Order.Fence || orders.mustWait(order) || definitions.mayTakeLong(order));
     }
 
     /** Whether it has no write under way, either. Commits may wait for their turn, and the next agent repeats a read. */

@@ -108,8 +108,8 @@ public sealed interface Order {
     /**
      * Takes up the app's definition, which has been changed.
      *
-     * @param overtakes if not 0, a change waits for the deploy of that version, and only asks the owner to end its job if that has outlasted
-     *     the start timeout
+     * @param overtakes if not 0, a change waits for that version, and only asks the owner to stop waiting for its image if it is a set's, or to
+     *     end its job if that has outlasted the start timeout
      */
     record Define(
             AppId app,

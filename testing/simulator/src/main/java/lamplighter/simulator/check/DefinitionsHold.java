@@ -1,5 +1,6 @@
 package lamplighter.simulator.check;
 
+import java.time.Duration;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * run instead.
  */
 final class DefinitionsHold extends Checker {
+    /** The fallback may have to wait for the last run's end, for its own image and for room. */
+    private static final Duration UNFETCHED_FOR = Duration.ofSeconds(90);
+
     private record Stored(Definition definition, long until) {}
 
     private record OnBox(AppId app, Machine box) {}
@@ -71,8 +75,8 @@ final class DefinitionsHold extends Checker {
     private final Map<AppId, Lineage> lineages = new HashMap<>();
     private final Map<AppId, List<Definition>> neverReady = new HashMap<>();
 
-    /** That says nothing against a version, so it excuses a fallback on no other box. */
-    private final Map<OnBox, List<Definition>> unfetched = new HashMap<>();
+    /** That says nothing against a version, so it excuses a fallback on no other box, and only for {@link #UNFETCHED_FOR}. */
+    private final Map<OnBox, List<Stored>> unfetched = new HashMap<>();
 
     /** For each app, what concerns a run of every version that has had one, and could have served. */
     private final Map<AppId, Set<Map<String, String>>> tried = new HashMap<>();
@@ -109,7 +113,7 @@ final class DefinitionsHold extends Checker {
     public void couldNotFetch(Agent agent, AppRef app, Definition version) {
         unfetched
                 .computeIfAbsent(new OnBox(app.id(), agent.machine()), _ -> new ArrayList<>())
-                .add(version);
+                .add(new Stored(version, now() + UNFETCHED_FOR.toNanos()));
     }
 
     @Override
@@ -247,7 +251,9 @@ final class DefinitionsHold extends Checker {
 
     private boolean isFallback(Lineage lineage, Agent agent, RunTenure run) {
         var failed = new ArrayList<>(neverReady.getOrDefault(run.app().id(), List.of()));
-        failed.addAll(unfetched.getOrDefault(new OnBox(run.app().id(), agent.machine()), List.of()));
+        unfetched.getOrDefault(new OnBox(run.app().id(), agent.machine()), List.of()).stream()
+                .filter(one -> one.until() >= now())
+                .forEach(one -> failed.add(one.definition()));
         return run.definition().version() >= lineage.lastServed
                 && lineage.from(lineage.confirmed).stream()
                         .anyMatch(wanted -> Release.of(wanted) == Release.MISSING

@@ -1,5 +1,6 @@
 package lamplighter.simulator.incident;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -234,7 +235,7 @@ class PreparedTakersTest extends ImageIncident {
     void aRestartWaitsForAnImageThatWasSet() {
         openAlone(1, 1);
         fleet.registry().slow(seconds(SLOW), FOR_GOOD);
-        complete(set(SHOP, "next:GOOD"));
+        setWithoutItsImage(SHOP);
 
         Command restart = fleet.operator().restartApp(SHOP);
         runFor(2 * SLOW);
@@ -265,7 +266,7 @@ class PreparedTakersTest extends ImageIncident {
     void anAppStaysAwakeUntilItsBoxHasTheImageThatWasSet() {
         BoxMachine owner = openWithQuietApp();
         fleet.registry().slow(seconds(SLOW), FOR_GOOD);
-        complete(set(QUIET, "next:GOOD"));
+        setWithoutItsImage(QUIET);
         runUntil(() -> runsOn(owner).size() == 1);
 
         assertThat(secondsToWakeQuietApp()).isLessThan(2);
@@ -279,17 +280,50 @@ class PreparedTakersTest extends ImageIncident {
         assertThat(secondsToWakeQuietApp()).isLessThan(2);
     }
 
-    /** Only a soft assertion throws what is expected, so a failure in the set-up fails the test. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/set-image-is-fetched-after-the-stop.md",
-            withExceptions = MultipleFailuresError.class)
     void andAWakeMeanwhileDoesNotWaitForIt() {
         setImageOfSleepingApp();
 
-        double waited = secondsToWakeQuietApp();
+        assertThat(secondsToWakeQuietApp()).isLessThan(2);
+    }
 
-        assertSoftly(bug -> bug.assertThat(waited).isLessThan(2));
+    @ParameterizedTest
+    @ValueSource(strings = {"next:GOOD", "next@sha256:0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"})
+    void norDoesOneDuringTheSetOrAfterIt(String image) {
+        BoxMachine owner = openWithQuietApp();
+        runFor(3600);
+        fleet.registry().slow(seconds(3 * SLOW), FOR_GOOD);
+
+        Command set = set(QUIET, image);
+        runFor(10);
+        assertThat(secondsToWakeQuietApp()).isLessThan(2);
+        complete(set);
+
+        assertThat(secondsToWakeQuietApp()).isLessThan(2);
+        assertThat(runsOn(owner)).anyMatch(run -> run.definition().image().equals(Optional.of(image)));
+    }
+
+    @Test
+    void anUpgradeInPlaceDoesNotWaitForThatFetch() {
+        BoxMachine owner = openAlone(1, 1);
+        fleet.registry().slow(seconds(SLOW), FOR_GOOD);
+        Command set = set(SHOP, "next:GOOD");
+        runFor(10);
+
+        owner.agent().upgrade();
+
+        assertThat(runUntil(() -> owner.agent().upgrades() > 0)).isLessThan(SLOW / 2);
+        complete(set);
+    }
+
+    /** Nor does a later change, which has the set stored at once. */
+    private void setWithoutItsImage(String app) {
+        long began = fleet.world().now();
+        Command set = set(app, "next:GOOD");
+        runFor(1);
+        complete(fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.SET, app, Map.of("env.A", "1"))));
+        complete(set);
+        assertThat(secondsSince(began)).isLessThan(SLOW / 4);
     }
 
     private void setImageOfSleepingApp() {
