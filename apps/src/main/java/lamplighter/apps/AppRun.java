@@ -111,6 +111,11 @@ public interface AppRun {
             return false;
         }
 
+        /** Whether a version that names no image runs one of the box's that must be fetched. */
+        default boolean fetchesDefaultImage() {
+            return false;
+        }
+
         /** Asks which build that image names now, and fetches nothing. */
         default void lookUpImage(AppRef app, Definition definition, Consumer<ImageLookup> answer) {
             answer.accept(new ImageLookup.Found(null));

@@ -1,5 +1,7 @@
 package lamplighter.apps;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +44,9 @@ final class ImageReserve {
     private final Map<String, Next> next = new HashMap<>();
     private final Map<String, Boolean> fetched = new ConcurrentHashMap<>();
 
+    /** What this box has found its own image to be, for each app that names none. */
+    private final Map<String, String> builds = new HashMap<>();
+
     private Timer tick = Timer.NONE;
 
     ImageReserve(Preparer.Fetch images, BooleanSupplier hasOrphans, Scheduler traffic, AppEvents events) {
@@ -62,8 +67,26 @@ final class ImageReserve {
         mostWantedFirst.forEach(image -> wanted.putIfAbsent(image.key(), image));
         next.keySet().retainAll(wanted.keySet());
         fetched.keySet().retainAll(wanted.keySet());
-        images.keep(wanted.values().stream().map(AppImage::digest).distinct().toList());
+        builds.keySet().retainAll(wanted.keySet());
+        keepBuilds();
         fetchDue();
+    }
+
+    private void keepBuilds() {
+        images.keep(wanted.values().stream()
+                .flatMap(image -> Stream.ofNullable(image.image().isEmpty() ? builds.get(image.key()) : image.digest()))
+                .distinct()
+                .toList());
+    }
+
+    private void resolved(AppImage image, @Nullable String digest) {
+        if (image.image().isEmpty() && digest != null && wanted.containsKey(image.key())) {
+            boolean isNew = !builds.containsValue(digest);
+            builds.put(image.key(), digest);
+            if (isNew) {
+                keepBuilds();
+            }
+        }
     }
 
     /** Another agent has taken the guard over. */
@@ -84,7 +107,7 @@ final class ImageReserve {
 
     private void fetch(AppImage image) {
         String key = image.key();
-        images.fetch(image.app(), image.asDefinition(), Urgency.STANDING, _ -> {}, failure -> {
+        images.fetch(image.app(), image.asDefinition(), Urgency.STANDING, found -> resolved(image, found.digest()), failure -> {
             busySources.remove(image.asDefinition().imageSource());
             if (wanted.containsKey(key)) {
                 Duration retry = next.getOrDefault(key, AT_ONCE).retry();

@@ -169,6 +169,11 @@ public final class GuardedLauncher implements Launcher, Preparer.Fetch {
         return settings.kind().canShutOff();
     }
 
+    @Override
+    public boolean fetchesDefaultImage() {
+        return settings.kind() instanceof ContainerSettings containers && containers.fetchesDefaultImage();
+    }
+
     /** Only containers have volumes, and they are the runs that can be shut off. */
     @Override
     public @Nullable Keeper keeper() {

@@ -104,6 +104,11 @@ public final class HttpRun implements AppRun, RunListener {
             }
 
             @Override
+            public boolean fetchesDefaultImage() {
+                return launcher.fetchesDefaultImage();
+            }
+
+            @Override
             public boolean canShutOff() {
                 return launcher.canShutOff();
             }

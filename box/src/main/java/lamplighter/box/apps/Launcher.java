@@ -47,6 +47,11 @@ public interface Launcher {
         return 0;
     }
 
+    /** As {@link AppRun.Starter#fetchesDefaultImage}. */
+    default boolean fetchesDefaultImage() {
+        return false;
+    }
+
     /** As {@link AppRun.Starter#canShutOff}, on any thread. */
     default boolean canShutOff() {
         return false;

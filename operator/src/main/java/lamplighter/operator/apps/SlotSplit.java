@@ -1,5 +1,7 @@
 package lamplighter.operator.apps;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -39,6 +41,9 @@ public final class SlotSplit {
     private final Context context;
     private final CatalogFollower follower;
     private final HostChanges changes;
+
+    /** These are passed over until no other app can go. The split does not end without them. */
+    private final Set<AppRef> unprepared = new HashSet<>();
 
     /** @param context the one that {@code changes} runs on */
     public SlotSplit(Context context, CatalogFollower follower, HostChanges changes) {
@@ -101,6 +106,7 @@ public final class SlotSplit {
 
     private CompletableFuture<Boolean> round(Session session, CatalogHead head, List<Transfer> plan) {
         var moved = new ArrayList<Integer>();
+        int passedOver = unprepared.size();
         var chosen = new HashMap<AppRef, Transfer>();
         return session.slots()
                 .openAhead(
@@ -115,7 +121,11 @@ public final class SlotSplit {
                         transfer -> make(session, transfer, chosen).thenAccept(count -> count.ifPresent(moved::add))))
                 .thenCompose(_ -> {
                     boolean advanced = moved.stream().anyMatch(count -> count > 0);
-                    return advanced || moved.size() < plan.size()
+                    boolean isHindered = moved.size() < plan.size() || (!plan.isEmpty() && !unprepared.isEmpty());
+                    if (!advanced && unprepared.size() == passedOver) {
+                        unprepared.clear();
+                    }
+                    return advanced || isHindered
                             ? completedFuture(advanced)
                             : changes.endSplit(head.slotLimit()).thenApply(_ -> true);
                 });
@@ -127,6 +137,22 @@ public final class SlotSplit {
         return ClassMove.awaitBox(session, transfer.to())
                 .thenCompose(_ -> CompletableFuture.allOf(
                         changes.orders().probe(transfer.to()), changes.orders().probe(transfer.from())))
-                .thenCompose(_ -> changes.transfer(transfer, chosen));
+                .thenCompose(_ -> changes.transfer(transfer, chosen, unprepared, apps -> prepare(session, transfer, apps)));
+    }
+
+    /** Completes with the apps that sleep, or whose images their next box has (rule 19). The others serve on where they are. */
+    private CompletableFuture<List<AppRow>> prepare(Session session, Transfer transfer, List<AppRow> apps) {
+        return TakerPreparation.ofSlot(session, transfer.from())
+                .thenCompose(source -> Fanout.each(
+                        apps,
+                        transfer.apps(),
+                        app -> new TakerPreparation(session, changes.orders(), app, transfer.to())
+                                .ifServing(source.filter(from -> !TakerPreparation.isAsleep(app, from.beat())))
+                                .exceptionally(failure -> {
+                                    unprepared.add(app.ref());
+                                    context.report(Event.UPKEEP_FAILED, "could not split slots: " + Futures.cause(failure).getMessage());
+                                    return null;
+                                })))
+                .thenApply(_ -> apps.stream().filter(app -> !unprepared.contains(app.ref())).toList());
     }
 }

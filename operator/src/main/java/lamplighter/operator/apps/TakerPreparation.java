@@ -1,5 +1,9 @@
 package lamplighter.operator.apps;
 
+import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.beat.AppLoad;
+import java.util.Optional;
+import java.util.List;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.Beats;
@@ -23,6 +27,9 @@ final class TakerPreparation {
     /** Longer than a box allows a fetch. Most callers have a shorter limit of their own. */
     static final Duration LIMIT = Duration.ofHours(1);
 
+    /** Where an app is. */
+    record Source(Member owner, Beat beat, Binding binding) {}
+
     private final Session session;
     private final Orders orders;
     private final AppRow app;
@@ -37,20 +44,35 @@ final class TakerPreparation {
 
     /** For the app's next run. Nothing is gained for one that is asleep or failing, and format 3 has no such order. */
     CompletableFuture<Void> ifServing() {
-        return Placed.read(session, app.slot()).thenCompose(placed -> {
+        return ofSlot(session, app.slot()).thenCompose(this::ifServing);
+    }
+
+    /** The same, with what several apps of a slot have in common. */
+    CompletableFuture<Void> ifServing(Optional<Source> source) {
+        return source.filter(from -> mayServe(from.beat()))
+                .map(from -> orders.stateOf(app.id(), from.binding())
+                        .thenCompose(state -> of(state.versions().next(), state.versions(), from.owner())))
+                .orElseGet(Futures::done);
+    }
+
+    /** Empty if no app of that slot can be prepared. */
+    static CompletableFuture<Optional<Source>> ofSlot(Session session, int slot) {
+        return Placed.read(session, slot).thenCompose(placed -> {
             Member owner = placed.owner();
-            if (owner == null || placed.roster().format() < Format.V4) {
-                return Futures.done();
-            }
-            return new Beats(session)
-                    .read(owner.box())
-                    .thenCompose(stored -> stored.map(Beats.Stored::beat)
-                                    .filter(this::mayServe)
-                                    .isPresent()
-                            ? orders.stateOf(app.id(), placed.binding())
-                                    .thenCompose(state -> of(state.versions().next(), state.versions(), owner))
-                            : Futures.done());
+            return owner == null || placed.roster().format() < Format.V4
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : new Beats(session)
+                            .read(owner.box())
+                            .thenApply(stored -> stored.map(found -> new Source(owner, found.beat(), placed.binding())));
         });
+    }
+
+    /** Whether the beat lists every app of that slot that is awake, and not that one. */
+    static boolean isAsleep(AppRow app, Beat beat) {
+        List<AppLoad> listed = beat.load().apps().stream().filter(one -> one.slot() == app.slot()).toList();
+        return listed.stream().noneMatch(one -> app.id().equals(one.id()))
+                && beat.load().usage().slots().stream()
+                        .noneMatch(awake -> awake.slot() == app.slot() && awake.cost().apps() > listed.size());
     }
 
     /** For that version. */

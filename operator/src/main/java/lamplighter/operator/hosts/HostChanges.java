@@ -1,5 +1,7 @@
 package lamplighter.operator.hosts;
 
+import java.util.function.Function;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -304,18 +306,20 @@ public final class HostChanges {
      * Completes with how many apps it moved, or with nothing if it is no longer wanted.
      *
      * @param chosen shared by the transfers of one round, so that no two choose the same app
+     * @param prepare gives those of the chosen apps that may go
      */
-    public CompletableFuture<Optional<Integer>> transfer(Transfer transfer, Map<AppRef, Transfer> chosen) {
+    public CompletableFuture<Optional<Integer>> transfer(
+            Transfer transfer, Map<AppRef, Transfer> chosen, Set<AppRef> staying, Function<List<AppRow>, CompletableFuture<List<AppRow>>> prepare) {
         return writer.edit(Stream.empty(), Progress.NONE, draft -> {
                     Optional<List<AppRow>> apps = transfer.choose(
                             draft,
-                            app -> !chosen.getOrDefault(app.ref(), transfer).equals(transfer));
+                            app -> staying.contains(app.ref()) || !chosen.getOrDefault(app.ref(), transfer).equals(transfer));
                     apps.orElse(List.of()).forEach(app -> chosen.put(app.ref(), transfer));
                     return apps;
                 })
                 .thenCompose(apps -> apps.isEmpty()
                         ? completedFuture(Optional.empty())
-                        : moveEachWhenQuiet(apps.get(), transfer).thenApply(Optional::of));
+                        : prepare.apply(apps.get()).thenCompose(ready -> moveEachWhenQuiet(ready, transfer)).thenApply(Optional::of));
     }
 
     private CompletableFuture<Integer> moveEachWhenQuiet(List<AppRow> apps, Transfer transfer) {

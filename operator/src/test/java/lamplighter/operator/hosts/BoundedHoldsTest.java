@@ -1,5 +1,7 @@
 package lamplighter.operator.hosts;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,7 +58,7 @@ class BoundedHoldsTest {
         IntStream.range(0, 16).forEach(app -> crowded.add(hostnames("app" + app, 300)));
         crowded.world.await(crowded.changes.raiseSlotLimit(2));
 
-        assertThat(crowded.world.await(crowded.changes.transfer(new Transfer(0, 1, 8, 8), new HashMap<>())))
+        assertThat(crowded.world.await(crowded.changes.transfer(new Transfer(0, 1, 8, 8), new HashMap<>(), Set.of(), CompletableFuture::completedFuture)))
                 .contains(3);
     }
 

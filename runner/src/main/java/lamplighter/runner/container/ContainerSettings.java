@@ -47,6 +47,11 @@ public record ContainerSettings(
         Router.clearLeftovers(redialsFolder());
     }
 
+    /** A root folder needs no fetch. */
+    public boolean fetchesDefaultImage() {
+        return !defaults.image().isEmpty() && !defaults.image().startsWith("rootfs:");
+    }
+
     /** It lies in the box's folder, as the images do. */
     Path redialsFolder() {
         return Path.of(imageFolder).resolveSibling("container-redials");

@@ -209,6 +209,7 @@ final class StandingHeirs {
                             slot, new HeirNote.Slot(slot, Cost.NONE, List.of(), List.of(), settledSequence(slot))));
         }
         ownership.apps().awake().stream()
+                .map(app -> app.inFormat(ownership.roster().format()))
                 .filter(app -> all || app.image().isPresent())
                 .collect(Collectors.groupingBy(AwakeApp::slot))
                 .forEach((slot, apps) -> slots.put(

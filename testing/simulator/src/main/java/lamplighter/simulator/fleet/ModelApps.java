@@ -276,6 +276,11 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     }
 
     @Override
+    public boolean fetchesDefaultImage() {
+        return areReal() && machine.fleet.hasDefaultImages();
+    }
+
+    @Override
     public boolean canStartEarly() {
         return areReal();
     }

@@ -31,6 +31,7 @@ public final class SimulatedFleet {
     private final VirtualStore store;
     private final Registry registry;
     private Duration prepareLead = Duration.ZERO;
+    private boolean hasDefaultImages;
     private final Operator operator = new Operator(this);
     private final Observers observers = new Observers();
     private final List<BoxMachine> boxes = new ArrayList<>();
@@ -214,6 +215,15 @@ public final class SimulatedFleet {
                 .filter(edge -> boxAddress.equals(boxAddressOf(edge.name())))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Every box has an {@code --app-image} in the registry, with another build for each app. Otherwise only named images are kept by heirs. */
+    public void giveDefaultImages() {
+        hasDefaultImages = true;
+    }
+
+    boolean hasDefaultImages() {
+        return hasDefaultImages;
     }
 
     /** For the boxes that start from now on. Otherwise their slots wait for no taker. */

@@ -1,5 +1,6 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.protocol.state.catalog.AppRow;
 import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -201,6 +202,21 @@ class PreparedTakersTest extends ImageIncident {
         assertThat(runsOn(owner)).isEqualTo(runs);
         assertThat(history.roster().heir(shop().slot()).box()).isEqualTo(owner.name());
         nobodyWaitedForAFetch();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSplitOfSlotsWaitsToo(boolean isAway) {
+        openWithImages(6, 6, 1, Settings.DEFAULT);
+        fleet.registry().slow(seconds(40), FOR_GOOD);
+        fleet.registry().goAway(seconds(isAway ? 200 : 0));
+
+        complete(fleet.operator().raiseSlotLimit(6));
+        runUntil(() -> !history.catalog().head().splitting());
+
+        assertThat(history.catalog().apps().stream().map(AppRow::slot)).doesNotHaveDuplicates();
+        assertThat(failures).isEmpty();
+        assertThat(longestWait).as("to leave a slot takes several writes of the catalog").isLessThan(10);
     }
 
     @Test

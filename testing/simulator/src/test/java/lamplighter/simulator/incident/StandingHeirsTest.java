@@ -1,5 +1,8 @@
 package lamplighter.simulator.incident;
 
+import lamplighter.simulator.fleet.Traffic;
+import lamplighter.simulator.fleet.FleetSpec;
+import java.util.Set;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -231,6 +234,19 @@ class StandingHeirsTest extends ImageIncident {
         }
 
         assertThat(secondsSince(diedAt)).isLessThan(6 + 5);
+    }
+
+    @Test
+    void anAppThatRunsItsBoxsOwnImageFailsOverWithNoRegistry() {
+        build(FleetSpec.of(9, 2, APPS, APPS, Settings.DEFAULT.withRebalance(false), Set.of()));
+        fleet.setWorkload(workload);
+        fleet.giveDefaultImages();
+        fleet.open();
+        runFor(20);
+        new Traffic(fleet, APPS, APPS, 0, 0, (_, _) -> {});
+        runFor(90);
+
+        failOver(List.of(owner()));
     }
 
     @Test
