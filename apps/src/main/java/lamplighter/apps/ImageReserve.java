@@ -1,7 +1,5 @@
 package lamplighter.apps;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,12 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import lamplighter.protocol.agent.slots.Urgency;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.kernel.time.Scheduler.Timer;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppImage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the images that this box keeps as a standing heir: in order, one at a time from each source, and none begins while
@@ -107,20 +107,27 @@ final class ImageReserve {
 
     private void fetch(AppImage image) {
         String key = image.key();
-        images.fetch(image.app(), image.asDefinition(), Urgency.STANDING, found -> resolved(image, found.digest()), failure -> {
-            busySources.remove(image.asDefinition().imageSource());
-            if (wanted.containsKey(key)) {
-                Duration retry = next.getOrDefault(key, AT_ONCE).retry();
-                next.put(
-                        key,
-                        failure.isEmpty()
-                                ? new Next(traffic.now().plus(CHECK_EVERY), FIRST_RETRY)
-                                : new Next(traffic.now().plus(retry), Spans.min(CHECK_EVERY, retry.multipliedBy(2))));
-                if (!Boolean.valueOf(failure.isEmpty()).equals(fetched.put(key, failure.isEmpty()))) {
-                    events.standsBy(image.app().name(), failure);
-                }
-            }
-            traffic.execute(this::fetchDue);
-        });
+        images.fetch(
+                image.app(),
+                image.asDefinition(),
+                Urgency.STANDING,
+                found -> resolved(image, found.digest()),
+                failure -> {
+                    busySources.remove(image.asDefinition().imageSource());
+                    if (wanted.containsKey(key)) {
+                        Duration retry = next.getOrDefault(key, AT_ONCE).retry();
+                        next.put(
+                                key,
+                                failure.isEmpty()
+                                        ? new Next(traffic.now().plus(CHECK_EVERY), FIRST_RETRY)
+                                        : new Next(
+                                                traffic.now().plus(retry),
+                                                Spans.min(CHECK_EVERY, retry.multipliedBy(2))));
+                        if (!Boolean.valueOf(failure.isEmpty()).equals(fetched.put(key, failure.isEmpty()))) {
+                            events.standsBy(image.app().name(), failure);
+                        }
+                    }
+                    traffic.execute(this::fetchDue);
+                });
     }
 }

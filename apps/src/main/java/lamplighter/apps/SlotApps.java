@@ -223,7 +223,8 @@ final class SlotApps {
                                 app.getKey().app(),
                                 phase.run().definition(),
                                 app.getValue().app.versions.settled(),
-                                app.getValue().load(app.getKey(), timeouts.drain(), scheduler.now()), box.host.starter().fetchesDefaultImage()))
+                                app.getValue().load(app.getKey(), timeouts.drain(), scheduler.now()),
+                                box.host.starter().fetchesDefaultImage()))
                         : Stream.empty());
     }
 

@@ -84,6 +84,12 @@ record FleetView(ControlPlane control) implements Fleet {
     }
 
     @Override
+    public long catalogVersion() {
+        Catalog view = control.catalog().view();
+        return view == null ? 0 : view.head().version();
+    }
+
+    @Override
     public Iterable<HostRow> rows() {
         Catalog view = control.catalog().view();
         return view == null ? List.of() : () -> view.hosts().iterator();

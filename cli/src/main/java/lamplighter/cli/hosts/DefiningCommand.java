@@ -15,7 +15,8 @@ abstract class DefiningCommand extends AppCommand {
 
     /** @param sentence takes the app's name and its version */
     final int define(Function<AppDefinitions, CompletableFuture<AppDefinitions.Defined>> change, String sentence) {
-        AppDefinitions.Defined defined = operate(operator -> change.apply(operator.definitions()));
+        AppDefinitions.Defined defined =
+                operate(operator -> change.apply(operator.definitions().reportingTo(progress())));
         List<String> folders = defined.versions().current().folders();
         report(
                 AppJson.defined(defined),

@@ -50,6 +50,9 @@ public interface Fleet {
 
     SlotCounts counts();
 
+    /** That of the catalog from which {@link #rows} are. */
+    long catalogVersion();
+
     /** Every granted hostname. A million take some tenths of a second. */
     Iterable<HostRow> rows();
 

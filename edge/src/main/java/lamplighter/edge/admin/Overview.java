@@ -122,19 +122,26 @@ record Overview(
         return dark;
     }
 
+    /** A hostname that has joined a slot since its move has not moved. */
     private static List<Move> moves(Fleet fleet, SlotWatch watch, SlotCounts counts, long now) {
         var moves = watch.moves().stream()
-                .filter(move -> counts.hostnamesIn(move.slot()) > 0)
+                .filter(move -> move.hostnames() > 0 && counts.hostnamesIn(move.slot()) > 0)
                 .limit(LISTED)
                 .toList();
-        var wanted = new HashMap<Integer, Integer>();
-        moves.forEach(move -> wanted.put(move.slot(), 1));
-        var names = new HashMap<Integer, String>();
-        examples(fleet, wanted).forEach(row -> names.put(row.slot(), row.name()));
+        var names = new HashMap<SlotWatch.Move, String>();
+        for (Iterator<HostRow> rows = fleet.rows().iterator(); names.size() < moves.size() && rows.hasNext(); ) {
+            HostRow row = rows.next();
+            for (SlotWatch.Move move : moves) {
+                if (move.slot() == row.slot() && row.version() <= move.catalog()) {
+                    names.putIfAbsent(move, row.name());
+                }
+            }
+        }
         return moves.stream()
+                .filter(names::containsKey)
                 .map(move -> new Move(
-                        names.getOrDefault(move.slot(), ""),
-                        counts.hostnamesIn(move.slot()) - 1,
+                        names.getOrDefault(move, ""),
+                        move.hostnames() - 1,
                         move.from(),
                         move.to(),
                         move.generation(),

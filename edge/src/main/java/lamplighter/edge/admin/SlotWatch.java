@@ -19,7 +19,8 @@ final class SlotWatch {
     /** @param holder null if the slot went dark */
     record Change(int slot, @Nullable Holder holder) {}
 
-    record Move(int slot, String from, String to, long generation, long atNanos) {}
+    /** @param hostnames how many the slot had then, at that version of the catalog */
+    record Move(int slot, String from, String to, long generation, long atNanos, int hostnames, long catalog) {}
 
     /** The part that any thread may read. */
     record Darkness(int slots, Duration oldest) {}
@@ -68,7 +69,14 @@ final class SlotWatch {
         Holder last = lastHolders[slot];
         boolean rebound = last == null || last.generation() != holder.generation();
         if (rebound && last != null) {
-            moves.addFirst(new Move(slot, last.member().box(), holder.member().box(), holder.generation(), now));
+            moves.addFirst(new Move(
+                    slot,
+                    last.member().box(),
+                    holder.member().box(),
+                    holder.generation(),
+                    now,
+                    fleet.counts().hostnamesIn(slot),
+                    fleet.catalogVersion()));
             if (moves.size() > MOVES_KEPT) {
                 moves.removeLast();
             }

@@ -128,11 +128,12 @@ function show(status) {
   );
   setText(byId("total-epoch"), number(status.epoch));
   showPools(status.boxes);
+  const none = failing > 0 ? "Only those of the failing apps above." : "None.";
   const unlisted = dark - status.dark.length;
   fillTable(
     "dark",
     status.dark.map((row) => [row.hostname, row.reason, span(row.seconds)]),
-    dark === 0 ? "None." : unlisted > 0 ? `And ${number(unlisted)} more.` : "",
+    dark === 0 ? none : unlisted > 0 ? `And ${number(unlisted)} more.` : "",
   );
   fillTable(
     "departures",

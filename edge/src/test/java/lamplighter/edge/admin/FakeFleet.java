@@ -168,6 +168,11 @@ final class FakeFleet implements Fleet {
     }
 
     @Override
+    public long catalogVersion() {
+        return catalog.values().stream().mapToLong(HostRow::version).max().orElse(0);
+    }
+
+    @Override
     public Iterable<HostRow> rows() {
         return catalog.values();
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import lamplighter.operator.FormatCheck;
 import lamplighter.operator.OperatorException;
+import lamplighter.operator.Progress;
 import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.status.AppReport;
@@ -41,13 +42,24 @@ public final class AppDefinitions {
     private final Context context;
     private final HostChanges changes;
     private final Sealer sealer;
+    private final Progress progress;
 
     public record Defined(AppRef app, Versions versions) {}
 
     public AppDefinitions(Context context, HostChanges changes, Sealer sealer) {
+        this(context, changes, sealer, Progress.NONE);
+    }
+
+    private AppDefinitions(Context context, HostChanges changes, Sealer sealer, Progress progress) {
+        this.progress = progress;
         this.context = context;
         this.changes = changes;
         this.sealer = sealer;
+    }
+
+    /** The same, but a change says what it waits for before it can begin. */
+    public AppDefinitions reportingTo(Progress listener) {
+        return new AppDefinitions(context, changes, sealer, listener);
     }
 
     /**
@@ -87,7 +99,8 @@ public final class AppDefinitions {
                                     definition.keys(),
                                     null,
                                     null,
-                                    Order.USUAL_LIMIT)
+                                    Order.USUAL_LIMIT,
+                                    progress)
                             .runFrom(read)
                             .thenCompose(defined -> isOurs
                                     ? completedFuture(defined)
@@ -113,7 +126,12 @@ public final class AppDefinitions {
 
     /** Completes once the app's next run will be of the new version, and no run is left where that does not allow one. A new image is fetched first. */
     public CompletableFuture<Defined> set(String name, Map<String, String> keys) {
-        return change(name, DefinitionChange.Kind.SET, keys, null, keys.containsKey("image") ? USUAL_DEPLOY_LIMIT : Order.USUAL_LIMIT);
+        return change(
+                name,
+                DefinitionChange.Kind.SET,
+                keys,
+                null,
+                keys.containsKey("image") ? USUAL_DEPLOY_LIMIT : Order.USUAL_LIMIT);
     }
 
     /** Completes once a run of the new version is ready, even if the app was asleep. If it fails, the version before it stays. */
@@ -171,7 +189,8 @@ public final class AppDefinitions {
                             sealed(keys, read.roster(), app.id()),
                             target,
                             context.sender().conditions().request(command).orElse(null),
-                            limit)
+                            limit,
+                            progress)
                     .runFrom(read);
         });
     }

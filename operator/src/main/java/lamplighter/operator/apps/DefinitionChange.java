@@ -19,6 +19,7 @@ import lamplighter.operator.FormatCheck;
 import lamplighter.operator.FreshTags;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Orders;
+import lamplighter.operator.Progress;
 import lamplighter.operator.hosts.AppRegistry;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Conditions;
@@ -75,6 +76,7 @@ final class DefinitionChange {
     private final Kind kind;
     private final SortedMap<String, String> keys;
     private final Duration limit;
+    private final Progress progress;
     private final LocalTick began;
     private final String request;
 
@@ -127,7 +129,9 @@ final class DefinitionChange {
             SortedMap<String, String> keys,
             @Nullable Long target,
             @Nullable RequestId requestId,
-            Duration limit) {
+            Duration limit,
+            Progress progress) {
+        this.progress = progress;
         this.context = context;
         this.changes = changes;
         this.registry = registry;
@@ -568,6 +572,10 @@ final class DefinitionChange {
             throw OperatorException.unavailable(
                     "app %s could not be changed in time, since %s; try again".formatted(app, obstacle));
         }
+        progress.update(
+                "waiting, since " + obstacle,
+                context.now().since(waitingSince).toSeconds(),
+                Spans.min(patience, limit).toSeconds());
         return after(() -> Futures.sleep(context, pause));
     }
 

@@ -1,15 +1,15 @@
 package lamplighter.operator.apps;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.Session;
 import lamplighter.operator.hosts.HostChanges;
@@ -137,7 +137,8 @@ public final class SlotSplit {
         return ClassMove.awaitBox(session, transfer.to())
                 .thenCompose(_ -> CompletableFuture.allOf(
                         changes.orders().probe(transfer.to()), changes.orders().probe(transfer.from())))
-                .thenCompose(_ -> changes.transfer(transfer, chosen, unprepared, apps -> prepare(session, transfer, apps)));
+                .thenCompose(
+                        _ -> changes.transfer(transfer, chosen, unprepared, apps -> prepare(session, transfer, apps)));
     }
 
     /** Completes with the apps that sleep, or whose images their next box has (rule 19). The others serve on where they are. */
@@ -150,9 +151,14 @@ public final class SlotSplit {
                                 .ifServing(source.filter(from -> !TakerPreparation.isAsleep(app, from.beat())))
                                 .exceptionally(failure -> {
                                     unprepared.add(app.ref());
-                                    context.report(Event.UPKEEP_FAILED, "could not split slots: " + Futures.cause(failure).getMessage());
+                                    context.report(
+                                            Event.UPKEEP_FAILED,
+                                            "could not split slots: "
+                                                    + Futures.cause(failure).getMessage());
                                     return null;
                                 })))
-                .thenApply(_ -> apps.stream().filter(app -> !unprepared.contains(app.ref())).toList());
+                .thenApply(_ -> apps.stream()
+                        .filter(app -> !unprepared.contains(app.ref()))
+                        .toList());
     }
 }

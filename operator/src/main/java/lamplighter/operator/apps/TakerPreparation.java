@@ -1,10 +1,8 @@
 package lamplighter.operator.apps;
 
-import lamplighter.protocol.state.binding.Binding;
-import lamplighter.protocol.state.beat.AppLoad;
-import java.util.Optional;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.Beats;
 import lamplighter.operator.OperatorException;
@@ -14,7 +12,9 @@ import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.Versions;
+import lamplighter.protocol.state.beat.AppLoad;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.roster.Member;
@@ -63,16 +63,20 @@ final class TakerPreparation {
                     ? CompletableFuture.completedFuture(Optional.empty())
                     : new Beats(session)
                             .read(owner.box())
-                            .thenApply(stored -> stored.map(found -> new Source(owner, found.beat(), placed.binding())));
+                            .thenApply(
+                                    stored -> stored.map(found -> new Source(owner, found.beat(), placed.binding())));
         });
     }
 
     /** Whether the beat lists every app of that slot that is awake, and not that one. */
     static boolean isAsleep(AppRow app, Beat beat) {
-        List<AppLoad> listed = beat.load().apps().stream().filter(one -> one.slot() == app.slot()).toList();
+        List<AppLoad> listed = beat.load().apps().stream()
+                .filter(one -> one.slot() == app.slot())
+                .toList();
         return listed.stream().noneMatch(one -> app.id().equals(one.id()))
                 && beat.load().usage().slots().stream()
-                        .noneMatch(awake -> awake.slot() == app.slot() && awake.cost().apps() > listed.size());
+                        .noneMatch(awake ->
+                                awake.slot() == app.slot() && awake.cost().apps() > listed.size());
     }
 
     /** For that version. */

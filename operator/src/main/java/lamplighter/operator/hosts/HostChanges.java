@@ -1,7 +1,5 @@
 package lamplighter.operator.hosts;
 
-import java.util.function.Function;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -309,17 +309,23 @@ public final class HostChanges {
      * @param prepare gives those of the chosen apps that may go
      */
     public CompletableFuture<Optional<Integer>> transfer(
-            Transfer transfer, Map<AppRef, Transfer> chosen, Set<AppRef> staying, Function<List<AppRow>, CompletableFuture<List<AppRow>>> prepare) {
+            Transfer transfer,
+            Map<AppRef, Transfer> chosen,
+            Set<AppRef> staying,
+            Function<List<AppRow>, CompletableFuture<List<AppRow>>> prepare) {
         return writer.edit(Stream.empty(), Progress.NONE, draft -> {
                     Optional<List<AppRow>> apps = transfer.choose(
                             draft,
-                            app -> staying.contains(app.ref()) || !chosen.getOrDefault(app.ref(), transfer).equals(transfer));
+                            app -> staying.contains(app.ref())
+                                    || !chosen.getOrDefault(app.ref(), transfer).equals(transfer));
                     apps.orElse(List.of()).forEach(app -> chosen.put(app.ref(), transfer));
                     return apps;
                 })
                 .thenCompose(apps -> apps.isEmpty()
                         ? completedFuture(Optional.empty())
-                        : prepare.apply(apps.get()).thenCompose(ready -> moveEachWhenQuiet(ready, transfer)).thenApply(Optional::of));
+                        : prepare.apply(apps.get())
+                                .thenCompose(ready -> moveEachWhenQuiet(ready, transfer))
+                                .thenApply(Optional::of));
     }
 
     private CompletableFuture<Integer> moveEachWhenQuiet(List<AppRow> apps, Transfer transfer) {

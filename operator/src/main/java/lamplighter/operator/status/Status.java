@@ -309,7 +309,8 @@ public record Status(
     public VolumeUse volumes() {
         return beating().stream()
                 .flatMap(box -> Stream.ofNullable(
-                        requireNonNull(box.beat()).load().usage().volumes()))
+                                requireNonNull(box.beat()).load().usage().volumes())
+                        .map(use -> box.isRunning() ? use : use.closed()))
                 .reduce(VolumeUse.NONE.losing(lostByDeparted), VolumeUse::plus);
     }
 }

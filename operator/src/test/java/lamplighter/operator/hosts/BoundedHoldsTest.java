@@ -1,7 +1,5 @@
 package lamplighter.operator.hosts;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import lamplighter.operator.Orders;
 import lamplighter.operator.Progress;
@@ -58,7 +58,8 @@ class BoundedHoldsTest {
         IntStream.range(0, 16).forEach(app -> crowded.add(hostnames("app" + app, 300)));
         crowded.world.await(crowded.changes.raiseSlotLimit(2));
 
-        assertThat(crowded.world.await(crowded.changes.transfer(new Transfer(0, 1, 8, 8), new HashMap<>(), Set.of(), CompletableFuture::completedFuture)))
+        assertThat(crowded.world.await(crowded.changes.transfer(
+                        new Transfer(0, 1, 8, 8), new HashMap<>(), Set.of(), CompletableFuture::completedFuture)))
                 .contains(3);
     }
 

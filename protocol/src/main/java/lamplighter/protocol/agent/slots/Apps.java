@@ -1,10 +1,10 @@
 package lamplighter.protocol.agent.slots;
 
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lamplighter.protocol.kernel.Format;

@@ -1,7 +1,7 @@
 package lamplighter.protocol.agent.slots;
 
-import lamplighter.protocol.kernel.Format;
 import java.util.Optional;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.app.AppImage;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Definition;
@@ -31,12 +31,15 @@ public record AwakeApp(AppRef app, Definition definition, Definition next, AppLo
 
     /** Empty unless its next run needs another build. */
     Optional<AppImage> nextImage() {
-        return imageOf(next).filter(image -> image().filter(own -> own.digest().equals(image.digest())).isEmpty());
+        return imageOf(next)
+                .filter(image -> image().filter(own -> own.digest().equals(image.digest()))
+                        .isEmpty());
     }
 
     private Optional<AppImage> imageOf(Definition version) {
         if (version.image().isEmpty() && fetchesDefault) {
-            return Optional.of(AppImage.ofTheBox(app, load.perMinute(), !version.folders().isEmpty()));
+            return Optional.of(
+                    AppImage.ofTheBox(app, load.perMinute(), !version.folders().isEmpty()));
         }
         return Optional.ofNullable(version.digest())
                 .flatMap(digest -> version.image()

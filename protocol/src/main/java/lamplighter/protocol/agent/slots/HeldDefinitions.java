@@ -278,11 +278,21 @@ final class HeldDefinitions {
         read(order.app().id(), state -> {
             Versions versions = state.versions();
             Definition last = versions.next();
-            if (!versions.mayRun() || versions.isSuspended() || next.digest() == null || next.digest().equals(last.digest())) {
+            if (!versions.mayRun()
+                    || versions.isSuspended()
+                    || next.digest() == null
+                    || next.digest().equals(last.digest())) {
                 fetched.complete(null);
                 return;
             }
-            ownership.apps().fetchAhead(order.app(), last, next, () -> !fetched.isDone(), () -> onProtocolThread(() -> fetched.complete(null)));
+            ownership
+                    .apps()
+                    .fetchAhead(
+                            order.app(),
+                            last,
+                            next,
+                            () -> !fetched.isDone(),
+                            () -> onProtocolThread(() -> fetched.complete(null)));
             callOffOnceUnordered(order, fetched);
         });
     }
@@ -316,7 +326,8 @@ final class HeldDefinitions {
     boolean mayTakeLong(Order order) {
         HeldApp app =
                 order instanceof Order.Deploy deploy ? holding.held(deploy.app().id()) : null;
-        return (app != null && app.workingTrial() != null) || (order instanceof Order.Deploy set && fetching.containsKey(set));
+        return (app != null && app.workingTrial() != null)
+                || (order instanceof Order.Deploy set && fetching.containsKey(set));
     }
 
     /** Whether the next write has it. */

@@ -187,8 +187,9 @@ public final class Holding implements Tenure {
         return isOpen()
                 && mayServeClaim
                 && binding.orders().stream()
-                        .allMatch(order ->
-                                order instanceof Order.Fence || orders.mustWait(order) || definitions.mayTakeLong(order));
+                        .allMatch(order -> order instanceof Order.Fence
+                                || orders.mustWait(order)
+                                || definitions.mayTakeLong(order));
     }
 
     /** Whether it has no write under way, either. Commits may wait for their turn, and the next agent repeats a read. */

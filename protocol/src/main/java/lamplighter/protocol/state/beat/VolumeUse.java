@@ -73,6 +73,11 @@ public record VolumeUse(
         return new VolumeUse(open, bytes, savesPerMinute, stuck, nearlyFull, examples, losses);
     }
 
+    /** What still holds once its box has stopped. */
+    public VolumeUse closed() {
+        return new VolumeUse(0, 0, 0, 0, nearlyFull, examples, lost);
+    }
+
     public VolumeUse plus(VolumeUse other) {
         return new VolumeUse(
                 open + other.open,

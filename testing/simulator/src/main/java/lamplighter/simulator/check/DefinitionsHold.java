@@ -1,7 +1,7 @@
 package lamplighter.simulator.check;
 
-import java.time.Duration;
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.Set;
 import lamplighter.protocol.state.cluster.Settings;
+import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.RunFiles;
@@ -51,6 +52,20 @@ class FullVolumeTest extends Incident {
 
         setQuota("2GiB");
         assertThat(status().volumes().examples()).isEmpty();
+    }
+
+    @Test
+    void statusCountsNoVolumeAsOpenOnceEveryBoxIsDead() {
+        fillAndLetItSleep();
+        post();
+        runFor(10);
+        assertThat(status().volumes().open()).isOne();
+
+        fleet.boxes().forEach(BoxMachine::powerOff);
+        runFor(60);
+
+        assertThat(status().volumes().open()).isZero();
+        assertThat(status().volumes().savesPerMinute()).isZero();
     }
 
     private void setQuota(String size) {

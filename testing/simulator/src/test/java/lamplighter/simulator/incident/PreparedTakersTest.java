@@ -1,18 +1,17 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.protocol.state.catalog.AppRow;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import lamplighter.apps.Preparer;
 import lamplighter.apps.RunTenure;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.simulator.fleet.Answer;
@@ -24,8 +23,6 @@ import lamplighter.simulator.fleet.Observer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Planned moves to a box that has just joined, and has no image. A slow fetch takes longer than an edge holds a request. */
 class PreparedTakersTest extends ImageIncident {
@@ -212,11 +209,13 @@ class PreparedTakersTest extends ImageIncident {
         fleet.registry().goAway(seconds(isAway ? 200 : 0));
 
         complete(fleet.operator().raiseSlotLimit(6));
-        runUntil(() -> !history.catalog().head().splitting());
+        runUntil(() -> history.catalog().apps().stream().map(AppRow::slot).distinct().count() == 6);
+        runFor(10);
 
-        assertThat(history.catalog().apps().stream().map(AppRow::slot)).doesNotHaveDuplicates();
         assertThat(failures).isEmpty();
-        assertThat(longestWait).as("to leave a slot takes several writes of the catalog").isLessThan(10);
+        assertThat(longestWait)
+                .as("to leave a slot takes several writes of the catalog")
+                .isLessThan(10);
     }
 
     @Test
@@ -304,7 +303,8 @@ class PreparedTakersTest extends ImageIncident {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"next:GOOD", "next@sha256:0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"})
+    @ValueSource(
+            strings = {"next:GOOD", "next@sha256:0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"})
     void norDoesOneDuringTheSetOrAfterIt(String image) {
         BoxMachine owner = openWithQuietApp();
         runFor(3600);

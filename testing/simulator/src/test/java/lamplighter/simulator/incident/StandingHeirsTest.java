@@ -1,8 +1,5 @@
 package lamplighter.simulator.incident;
 
-import lamplighter.simulator.fleet.Traffic;
-import lamplighter.simulator.fleet.FleetSpec;
-import java.util.Set;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.agent.slots.Notice;
@@ -21,8 +19,10 @@ import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.AppCost;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.BoxSize;
+import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.Observer;
 import lamplighter.simulator.fleet.SimulatedFleet;
+import lamplighter.simulator.fleet.Traffic;
 import lamplighter.simulator.fleet.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
