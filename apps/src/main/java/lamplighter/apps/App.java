@@ -203,7 +203,7 @@ final class App {
         volume.tend(versions.settled());
         if (!isAwake()) {
             if (!isWanted()) {
-                nextImage.forgetFailure();
+                nextImage.forgetOldFailure();
                 versions.forgetMissingImage();
             }
             if (!outcomes.isPausingUnasked()) {

@@ -2,15 +2,20 @@ package lamplighter.apps;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import lamplighter.protocol.agent.slots.AppTenure;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.Definition;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches an image that was set for an app's next run, so that the run which serves need not end before it is here (rule 19). */
 final class NextImage {
+    /** A restart's next visitor may be some seconds away. After this, the registry is asked again. */
+    private static final Duration FAILURE_COUNTS_FOR = Duration.ofSeconds(30);
+
     private final AppTenure tenure;
     private final NextVersion versions;
     private final AppHost host;
@@ -18,7 +23,7 @@ final class NextImage {
     private @Nullable Definition fetching;
     private @Nullable Failure failed;
 
-    private record Failure(Definition version, String why) {}
+    private record Failure(Definition version, String why, LocalTick at) {}
 
     NextImage(AppTenure tenure, NextVersion versions, AppHost host) {
         this.tenure = tenure;
@@ -58,12 +63,16 @@ final class NextImage {
         Optional<String> why = Optional.ofNullable(failed)
                 .filter(one -> one.version().startsAs(version))
                 .map(Failure::why);
-        forgetFailure();
+        failed = null;
         return why;
     }
 
-    void forgetFailure() {
-        failed = null;
+    /** While nobody wants the app. */
+    void forgetOldFailure() {
+        if (failed != null
+                && failed.at().plus(FAILURE_COUNTS_FOR).isBefore(host.traffic().now())) {
+            failed = null;
+        }
     }
 
     private void ended(Optional<String> failure) {
@@ -73,7 +82,7 @@ final class NextImage {
         if (!version.startsAs(versions.settled())) {
             fetch();
         } else if (failure.isPresent() && !waiting.isEmpty()) {
-            failed = new Failure(version, failure.get());
+            failed = new Failure(version, failure.get(), host.traffic().now());
         }
         release();
     }

@@ -209,7 +209,9 @@ class PreparedTakersTest extends ImageIncident {
         fleet.registry().goAway(seconds(isAway ? 200 : 0));
 
         complete(fleet.operator().raiseSlotLimit(6));
-        runUntil(() -> history.catalog().apps().stream().map(AppRow::slot).distinct().count() == 6);
+        runFor(isAway ? 200 : 0);
+        runUntil(() ->
+                history.catalog().apps().stream().map(AppRow::slot).distinct().count() == 6);
         runFor(10);
 
         assertThat(failures).isEmpty();
@@ -313,6 +315,7 @@ class PreparedTakersTest extends ImageIncident {
         Command set = set(QUIET, image);
         runFor(10);
         assertThat(secondsToWakeQuietApp()).isLessThan(2);
+        runFor(2 * SLOW);
         complete(set);
 
         assertThat(secondsToWakeQuietApp()).isLessThan(2);
