@@ -177,6 +177,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 ### Deploy and roll back
 
+- A `set` that names an image waits for up to ten minutes. It is stored without its image if the fetch fails, or another change is waiting. Before format 5 it is not fetched first if it is named by its digest.
 - If a version that was set fails its first start, the last one that served runs instead. The keys that you set stay, so mend them with another `set`, or try them again with `deploy`. They are also tried again if the older version fails to start. If the box could not fetch the new image, the next start tries that again, and only the box's log says why it has not served yet. A job that fails does not fall back.
 - If you interrupt a deploy, it goes on unless its box dies or hands the app over, and `apps show` says how it ended. Other changes wait for it, so a rollback then undoes it. A command that stalls changes nothing, and exits 1 (409 in the API), if meanwhile another has set the same secrets, or over eight changes have come and one touched its keys. So does a rollback after any other change. A [request id](../docs/api.md#late-and-repeated-changes) is known for the app's last eight changes, and repeats a failure too.
 - An app with no `ready-path` is ready as soon as it listens. If a new version may not run on the app's box, another box fetches it while the old run serves, and the app moves only then.

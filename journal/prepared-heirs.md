@@ -81,5 +81,4 @@ None of these was built.
 ## Left open
 
 - An app that leaves a shared slot still waits for several writes of the catalog, which took 5 s in one simulated move.
-- Splitting slots moves apps without preparing them.
-- An app with the box's own `--app-image` has no standing heir, since no version names its build.
+- Splitting slots moved apps unprepared, and an app with the box's own `--app-image` had no standing heir. [Both are mended](bugs/X23-apps-move-unprepared.md).

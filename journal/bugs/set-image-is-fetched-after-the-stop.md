@@ -1,4 +1,4 @@
-# An image that was set was fetched only after the old run had stopped (narrowed)
+# An image that was set was fetched only after the old run had stopped
 
 **Found by** an independent test of planned moves, with a registry that sent 64 KiB a second.
 
@@ -11,13 +11,18 @@ A wake after the `set` waits as long. So does a failover, if the registry began 
 
 **Rejected.** To start the old version whenever the new image is not at hand. The next run would then not be of the version that was set, even with a healthy registry.
 
-**Fix.** The app's box fetches the image at the `set`, if it has run the app (`NextImage`). Until then an app that serves neither falls asleep nor is restarted. One that is failing, or must not run, waits for nothing.
-If the fetch fails, a restart goes straight to the old version. In the simulator, with a fetch of 70 s, no request of a restart now waits for 2 s.
+**First fix.** The app's box fetches the image after the `set`, if it has run the app lately (`NextImage`). Until then an app that serves neither falls asleep nor is restarted.
+If the fetch fails, a restart goes straight to the old version. That left an app which was asleep at the `set`, or crashed or moved, and was asked for before the fetch had ended.
 
-**Cost.** `apps restart` takes as long as the fetch. If that outlasts its `--timeout`, it says that the restart is still to come.
+**Fix.** The version is stored only once its box has the image (`HeldDefinitions.setOnceFetched`). Until then every wake, restart and move is of the last version. An image that is named by its digest now goes to the box too, but is still not looked up.
 
-**Left** for an app that is asleep at the `set`, or crashes or moves, and is asked for before the fetch has ended. A `set` promises that the next run is of its version, so the visitor waits.
+- A box that lacks the present image fetches nothing. That app's visitor waits for a fetch in any case, and setting thousands of apps that never wake must not fill the disks.
+- The fetch holds nothing up. A later change has the version stored at once, and an upgrade in place begins the order again. A fetch that fails stores it too, since a `set` falls back. The first fix covers these.
 
-**Left to try.** Store the version only once the image is there, as a deploy does. A `set` would then take as long as a fetch, and need a box with room on its disk, even for an app that never wakes.
+**Also rejected.** To store at once, and start the old version until the command has its answer. A box cannot tell whether an earlier owner has given that answer already.
 
-**Tests.** In `PreparedTakersTest`, those from `aRestartWaitsForAnImageThatWasSet` on. `andAWakeMeanwhileDoesNotWaitForIt` is expected to fail.
+**Cost.** `apps set image=…` takes as long as the fetch, and waits for ten minutes where it waited for 90 s. An heir needs time for the new image, as it does after a deploy.
+
+**The checker.** `DefinitionsHold` excused every later fallback on a box that had once failed to fetch a version. That now lasts 90 s. The box had the like fault: it remembered a failed fetch until a fallback had served, even if nobody waited for that any more.
+
+**Tests.** In `PreparedTakersTest`, those from `aRestartWaitsForAnImageThatWasSet` to `anUpgradeInPlaceDoesNotWaitForThatFetch`.
