@@ -305,10 +305,11 @@ final class DefinitionsHold extends Checker {
         advance(lineage, versions);
     }
 
-    /** Without its digest. Only a set may leave the folders provisional. */
+    /** Without its digest. Only a set may leave the folders provisional, or unread if it names a build. */
     private static Stream<Definition> asAsked(Verb verb, Definition version) {
+        boolean isUnread = verb == Verb.SET && version.image().orElse("").contains("@sha256:");
         return (verb == Verb.SET ? Stream.of(false, true) : Stream.of(false))
-                .map(version.pinnedTo(null)::withFoldersProvisional);
+                .map((isUnread ? version.withFoldersUnread() : version).pinnedTo(null)::withFoldersProvisional);
     }
 
     /** Only a new app may lack one, and then the versions that inherit its image. */

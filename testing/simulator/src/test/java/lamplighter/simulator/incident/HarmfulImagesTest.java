@@ -77,7 +77,7 @@ class HarmfulImagesTest extends ImageIncident {
     private void openAndLoseImages() {
         openWithImages(6, 1, 1, Settings.DEFAULT.withRebalance(false));
         fleet.registry().slow(seconds(600), FOR_GOOD);
-        complete(set(SHOP, "next:GOOD"));
+        setWithoutItsImage(SHOP);
     }
 
     private void killOwnerAfter(double seconds) {

@@ -1,6 +1,7 @@
 package lamplighter.simulator.incident;
 
 import static java.time.Duration.ZERO;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,16 @@ abstract class ImageIncident extends Incident {
 
     Command set(String app, String image) {
         return fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.SET, app, Map.of("image", image)));
+    }
+
+    /** A later change does not wait for the fetch, and has the set stored at once. */
+    void setWithoutItsImage(String app) {
+        long began = fleet.world().now();
+        Command set = set(app, "next:GOOD");
+        runFor(1);
+        complete(fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.SET, app, Map.of("env.A", "1"))));
+        complete(set);
+        assertThat(secondsSince(began)).isLessThan(15);
     }
 
     static List<RunTenure> runsOn(BoxMachine box) {

@@ -335,16 +335,6 @@ class PreparedTakersTest extends ImageIncident {
         complete(set);
     }
 
-    /** Nor does a later change, which has the set stored at once. */
-    private void setWithoutItsImage(String app) {
-        long began = fleet.world().now();
-        Command set = set(app, "next:GOOD");
-        runFor(1);
-        complete(fleet.operator().change(new DefinitionCommand(DefinitionCommand.Verb.SET, app, Map.of("env.A", "1"))));
-        complete(set);
-        assertThat(secondsSince(began)).isLessThan(SLOW / 4);
-    }
-
     private void setImageOfSleepingApp() {
         BoxMachine owner = openWithQuietApp();
         runUntil(() -> runsOn(owner).size() == 1);
