@@ -3,7 +3,7 @@
  *
  * An app is deleted, comes back alone or with the whole fleet, and is dropped by the restore of a backup that lacks it. Its name plays no part,
  * since sweeps go by the id. Deleters and sweepers pause between any two calls, for any time, and a note may go at
- * any moment. Volumes are numbered as they are made, and a set of them is a bit mask.
+ * any moment. So may a tombstone, after which the volume's first head can land again. Volumes are numbered as they are made, and a set of them is a bit mask.
  *
  * testing/models/check sets the size:
  *   CHANGES  how many deletions and restores there are in all
@@ -14,7 +14,7 @@
 
 byte tag[CHANGES + 1];          /* of each volume's head */
 byte made = 1, inUse;
-byte buried;                    /* the heads that are tombstones, or gone */
+byte buried;                    /* the heads that are tombstones, gone, or empty */
 byte doomed;                    /* the volumes whose objects may be deleted at any later time */
 byte unwanted;                  /* those that were there at a deletion, and have not been taken back */
 bool isLive = true, isHalted;
@@ -68,6 +68,25 @@ end:
     :: d_step { notesOwed -> printf("a note lands\n"); notes = notes | notesOwed; notesOwed = 0 }
     :: d_step { notes -> printf("a note goes\n"); notes = notes & (notes - 1) }
     od
+}
+
+/* A put that expects no head. An empty head is not taken back, and its writer goes on only if the app has that volume. */
+active proctype LateFirstHead() {
+    byte volume;
+end:
+    atomic {
+        buried -> select(volume : 0 .. made - 1);
+        if
+        :: buried & bit(volume) ->
+            printf("the first head of volume %d lands after its tombstone has gone\n", volume);
+#ifdef WITHOUT_AN_EMPTY_FIRST_HEAD
+            buried = buried & ~bit(volume);
+#endif
+            tag[volume]++
+        :: else
+        fi;
+        volume = 0
+    }
 }
 
 #ifndef WITHOUT_A_RUNNING_FLEET

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -98,21 +97,26 @@ public final class StoredVolumes {
                                 VolumeId.isHeadKey(entry.key()) ? entry.modified() : null)));
     }
 
-    /** For each app, its volume that was written last. */
-    public static Map<AppId, AppVolume> latest(List<Listed> volumes) {
-        var latest = new TreeMap<AppId, AppVolume>();
-        volumes.stream()
+    /**
+     * Of one app's volumes, makes the one that was written last safe from every sweep. It passes over those that hold nothing, or that a
+     * sweep has buried. The app must be in the catalog already, or the fleet halted.
+     */
+    public static CompletableFuture<Optional<AppVolume>> takeBackLatest(Context context, List<Listed> volumes) {
+        Listed latest = volumes.reversed().stream()
                 .filter(one -> one.savedAt() != null)
-                .sorted(Comparator.comparingLong(
+                .max(Comparator.comparingLong(
                         one -> requireNonNull(one.savedAt()).epochMillis()))
-                .forEach(one -> latest.put(one.app(), one.volume()));
-        return latest;
-    }
-
-    /** Makes the volume safe from every sweep, unless one was quicker. Its app must be in the catalog already, or the fleet halted. */
-    public static CompletableFuture<Optional<AppVolume>> takeBack(Context context, AppVolume volume) {
-        return Tombstone.forestall(VolumeStore.of(context, volume))
-                .thenApply(isKept -> Optional.of(volume).filter(_ -> isKept));
+                .orElse(null);
+        return latest == null
+                ? completedFuture(Optional.empty())
+                : Tombstone.forestall(VolumeStore.of(context, latest.volume()))
+                        .thenCompose(isKept -> isKept
+                                ? completedFuture(Optional.of(latest.volume()))
+                                : takeBackLatest(
+                                        context,
+                                        volumes.stream()
+                                                .filter(one -> !one.equals(latest))
+                                                .toList()));
     }
 
     /** For a living app that lacks the record of its volume. */
@@ -120,8 +124,6 @@ public final class StoredVolumes {
         return roster.format() < Format.V4
                 ? completedFuture(Optional.empty())
                 : list(context, roster.settings().volumeBuckets(), AppVolume.idPrefix(app))
-                        .thenCompose(found -> Optional.ofNullable(latest(found).get(app))
-                                .map(volume -> takeBack(context, volume))
-                                .orElse(completedFuture(Optional.empty())));
+                        .thenCompose(found -> takeBackLatest(context, found));
     }
 }

@@ -58,7 +58,7 @@ public class HeldCalls implements Bucket {
 
     @Override
     public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
-        outer.bucket().delete(key, version, reply);
+        pass("delete " + key, () -> outer.bucket().delete(key, version, reply));
     }
 
     private void pass(String call, Runnable send) {

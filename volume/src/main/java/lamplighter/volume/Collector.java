@@ -3,13 +3,18 @@ package lamplighter.volume;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.calls.RetriedReads;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a volume, and deletes what was made before a head and is not named by it. No later head can name such an object, so the
@@ -20,6 +25,9 @@ final class Collector {
 
     private final VolumeStore store;
     private final Set<ObjectId> named = new HashSet<>();
+
+    /** The objects of the snapshots that the bucket has lost. Each may name any older object, and may have been restored since. */
+    private final NavigableSet<ObjectId> lostSnapshots = new TreeSet<>();
 
     Collector(VolumeStore store) {
         this.store = store;
@@ -45,14 +53,33 @@ final class Collector {
     }
 
     void deleteWhere(Predicate<String> isGarbage, int atOnce, Runnable done) {
-        List<String> keys = new ArrayList<>();
-        RetriedReads.list(store.context(), store.id().prefix(), page -> {
-            page.entries().stream().map(ListResult.Entry::key).filter(isGarbage).forEach(keys::add);
-            if (page.continuation() == null) {
-                Futures.then(
+        list(
+                isGarbage,
+                keys -> Futures.then(
                         store.context().scheduler(),
                         Fanout.each(keys, atOnce, key -> Futures.delete(store.context(), key)),
-                        _ -> done.run());
+                        _ -> done.run()));
+    }
+
+    /** Every object that the head may name, and garbage besides. */
+    void madeBefore(Head head, Consumer<List<ObjectId>> found) {
+        list(
+                _ -> true,
+                keys -> found.accept(Stream.concat(
+                                keys.stream()
+                                        .map(this::idOf)
+                                        .filter(Objects::nonNull)
+                                        .filter(head::isAfter),
+                                head.carried().stream().map(StoredObject::id))
+                        .toList()));
+    }
+
+    private void list(Predicate<String> isWanted, Consumer<List<String>> found) {
+        List<String> keys = new ArrayList<>();
+        RetriedReads.list(store.context(), store.id().prefix(), page -> {
+            page.entries().stream().map(ListResult.Entry::key).filter(isWanted).forEach(keys::add);
+            if (page.continuation() == null) {
+                found.accept(keys);
             }
         });
     }
@@ -70,12 +97,23 @@ final class Collector {
                     named.addAll(inventory.objects());
                     readSnapshots(view, next + 1, done);
                 },
-                // Even if it was only dropped: a restore before that has named its objects again.
-                _ -> done.accept(false));
+                failure -> {
+                    if (failure instanceof Ending.StateLost) {
+                        lostSnapshots.add(snapshot.object());
+                        readSnapshots(view, next + 1, done);
+                    } else {
+                        // It was only dropped, but a restore before that has named its objects again.
+                        done.accept(false);
+                    }
+                });
     }
 
     private boolean isGarbage(Head head, String key) {
-        ObjectId id = ObjectId.parse(key.substring(store.id().prefix().length()));
-        return id != null && head.isAfter(id) && !named.contains(id);
+        ObjectId id = idOf(key);
+        return id != null && head.isAfter(id) && !named.contains(id) && lostSnapshots.ceiling(id) == null;
+    }
+
+    private @Nullable ObjectId idOf(String key) {
+        return ObjectId.parse(key.substring(store.id().prefix().length()));
     }
 }

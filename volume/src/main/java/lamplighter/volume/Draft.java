@@ -131,6 +131,13 @@ final class Draft {
         snapshots.removeIf(snapshot -> snapshot.id().equals(id));
     }
 
+    /** The next head lists its objects afresh. */
+    void forgetBase() {
+        base = null;
+        added.addAll(objects);
+        dropped.clear();
+    }
+
     /** Only for a snapshot that the last head lists, or an upload that it has not overtaken, since the objects of any other may be gone. */
     void restore(Inventory snapshot) {
         var kept = new TreeSet<>(snapshot.objects());

@@ -83,7 +83,7 @@ public final class Tombstone {
                 return completedFuture(true); // Its app must be refused, and not start empty.
             }
             if (view.head().madeAt().equals(Head.NONE.madeAt())) {
-                return completedFuture(false); // It may be a first opening that landed after the tombstone had gone.
+                return completedFuture(false); // It may be a first head that landed after the tombstone had gone.
             }
             Head next = view.head().takenBack(store.context().random().nextLong());
             // Somebody else's write does as well.

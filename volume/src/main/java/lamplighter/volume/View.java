@@ -112,7 +112,7 @@ public final class View implements Version {
                 failure -> reply.accept(failure instanceof Ending.StateLost lost ? lost : new ReadResult.Absent()));
     }
 
-    /** Tells of a loss that no opening or edit can get past, or of nothing. */
+    /** Tells of a loss that no opening can get past, or of nothing. */
     public void check(Consumer<Ending.@Nullable StateLost> reply) {
         base(_ -> reply.accept(null), failure -> reply.accept(failure instanceof Ending.StateLost lost ? lost : null));
     }

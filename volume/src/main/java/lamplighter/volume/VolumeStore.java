@@ -64,7 +64,7 @@ public record VolumeStore(Context context, VolumeId id) {
     /**
      * Makes the edit on that head, and on no other. An owner that has the volume open, and has not saved since, is shut out.
      *
-     * @param seen null if there was no volume, which this then makes
+     * @param seen null if there was no volume. This then only makes an empty one, and answers that it was overtaken.
      * @param now dates the snapshot
      */
     public void edit(@Nullable View seen, VolumeEdit edit, StoreTime now, Consumer<EditResult> reply) {
@@ -79,7 +79,7 @@ public record VolumeStore(Context context, VolumeId id) {
     /**
      * Deletes the objects that will never be needed again. Anybody may, at any time. An owner does so by itself.
      *
-     * @param done told false if the head or one of its lists could not be read, in which case nothing was deleted
+     * @param done told false if the head or its base could not be read, or a snapshot was dropped meanwhile, in which case nothing was deleted
      */
     public void collect(Consumer<Boolean> done) {
         new Collector(this).collect(done);

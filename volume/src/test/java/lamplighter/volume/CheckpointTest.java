@@ -121,6 +121,21 @@ class CheckpointTest {
     }
 
     @Test
+    void aLostCheckpointStopsNoRestore() {
+        yard.<Boolean>await(reply -> owner.volume.confirm(() -> reply.accept(true)));
+        owner.save("later");
+        owner.snapshot("deploy-3");
+        yard.settle();
+        owner.volume.beginProvisional("deploy-3");
+        owner.save("migrated");
+        yard.world.erase(Yard.ID.key(owner.volume.snapshots().getLast().object()));
+
+        edit(new VolumeEdit("undo-1", "deploy-2", null));
+
+        assertThat(rootOf(yard.owner(2).volume)).isEqualTo("old");
+    }
+
+    @Test
     void aCrashLoopCrowdsOutNoOtherSnapshot() {
         Yard.Owner next = owner;
         for (int round = 0; round < 10; round++) {

@@ -127,6 +127,41 @@ class SnapshotsAndCollectionTest {
     }
 
     @Test
+    void soCanOneThatHasLostItsListOfObjectsAndTheUndoSnapshotHasAllThatWasSaved() {
+        ObjectId old = keptOnlyBy("kept");
+        var saved = IntStream.range(0, 200).mapToObj(_ -> owner.add(10)).toList();
+        owner.save("the head carries the base");
+        yard.settle();
+        owner.save("with a base");
+        yard.world.erase(ID.key(yard.view().head().manifest().base()));
+        assertThat(yard.tryOpen(2, Mark.NEW, null)).isInstanceOf(Ending.StateLost.class);
+
+        assertThat(restore("kept", "undo")).isInstanceOf(EditResult.Made.class);
+
+        Volume restored = yard.open(yard.world.context("box"), 3);
+        assertThat(rootOf(restored)).isEqualTo("old");
+        assertThat(restored.objects()).containsExactly(old);
+        yard.world.runFor(ofMinutes(2));
+        restore("undo", "redo");
+        Volume undone = yard.open(yard.world.context("box"), 4);
+        assertThat(rootOf(undone)).isEqualTo("with a base");
+        assertThat(undone.objects()).containsAll(saved);
+        assertThat(saved).allMatch(id -> yard.fetch(undone, id) instanceof FetchResult.Fetched);
+    }
+
+    @Test
+    void aLostSnapshotKeepsOnlyWhatIsOlderFromBeingCollected() {
+        ObjectId old = keptOnlyBy("lost");
+        yard.world.erase(ID.key(owner.volume.snapshots().getFirst().object()));
+        ObjectId later = keptOnlyBy("dropped");
+
+        owner.volume.dropSnapshot("dropped", _ -> {});
+        yard.world.runFor(ofMinutes(2));
+
+        assertThat(yard.storedObjects()).contains(old).doesNotContain(later);
+    }
+
+    @Test
     void aCollectorThatSleptThroughARestoreDeletesNothing() {
         ObjectId old = keptOnlyBy("kept");
         var path = new HeldCalls(yard.world.context("collector"));

@@ -1,6 +1,5 @@
 package lamplighter.operator.backup;
 
-import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import lamplighter.operator.Session;
 import lamplighter.operator.StoredVolumes;
 import lamplighter.operator.recovery.Rebuild;
@@ -73,10 +73,13 @@ final class VolumesIn {
                 .thenCompose(listed -> {
                     listed.forEach(one -> found.add(one.volume().id()));
                     return Fanout.each(
-                            Maps.filterKeys(StoredVolumes.latest(listed), isRestored::test)
+                            listed.stream()
+                                    .filter(one -> isRestored.test(one.app()))
+                                    .collect(Collectors.groupingBy(
+                                            StoredVolumes.Listed::app, TreeMap::new, Collectors.toList()))
                                     .entrySet(),
                             AT_ONCE,
-                            one -> StoredVolumes.takeBack(session.context(), one.getValue())
+                            one -> StoredVolumes.takeBackLatest(session.context(), one.getValue())
                                     .thenAccept(kept -> kept.ifPresent(volume -> records.put(one.getKey(), volume))));
                 })
                 .thenCompose(_ -> Fanout.each(

@@ -16,9 +16,12 @@ import lamplighter.operator.backup.Backup;
 import lamplighter.operator.backup.Restore;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.recovery.RiderPolicy;
+import lamplighter.protocol.HeldCalls;
 import lamplighter.protocol.TestWorld;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.volume.VolumeId;
 import org.junit.jupiter.api.Test;
 
 /** A deletion or a sweep stops before each of its calls in turn, and its clock stops too. The app comes back, and the call goes on. */
@@ -86,6 +89,47 @@ class PausedSweepTest {
                 return;
             }
         }
+    }
+
+    /** The import's first put of a head lands after the tombstone has gone, which a second sweep is still about to remove. */
+    @Test
+    void aSweepHarmsNoAppThatWasRestoredAfterALateFirstImport() {
+        var fleet = new Fleet();
+        fleet.cluster.add("c.example", null);
+        fleet.define("c.example");
+        fleet.archive.files().clear();
+        fleet.backUp();
+        AppId id = fleet.cluster.routed("c.example").app().id();
+        var importer = new HeldCalls(fleet.world.context("importer"));
+        var _ = WithVolumes.commands(importer.context(), "c.example").replace(_ -> {
+            return staging -> WithVolumes.uploadOf("late").into(staging).thenApply(result -> {
+                importer.hold("put "
+                        + fleet.world
+                                .keys(AppVolume.KEYS + AppVolume.idPrefix(id))
+                                .getFirst()
+                                .replaceAll("[^/]+$", "head"));
+                return result;
+            });
+        });
+        fleet.world.runUntil(importer::holdsAny);
+        String head = new VolumeId(fleet.volumeOf("c.example").id()).headKey();
+        fleet.world.await(fleet.cluster.changes.deleteApp("c.example"));
+        fleet.world.setClockStep(ofHours(2));
+        var sweeper = new HeldCalls(fleet.world.context("sweeper"));
+        sweeper.hold("delete " + head);
+        var _ = new DeletedVolumes(sweeper.context()).sweep(id);
+        fleet.world.runUntil(sweeper::holdsAny);
+        fleet.world.await(new DeletedVolumes(fleet.cluster.context).sweep(id));
+        importer.release();
+        fleet.world.runFor(ofSeconds(2));
+        assertThat(fleet.world.keys(head)).containsExactly(head);
+        fleet.restoreApp("c.example");
+        fleet.replace("c.example", "confirmed");
+
+        sweeper.release();
+        fleet.world.runFor(ofSeconds(2));
+
+        assertThat(fleet.text("c.example")).isEqualTo("confirmed");
     }
 
     private static void atEachCall(Function<Context, CompletableFuture<?>> command, Consumer<Fleet> restore) {
