@@ -62,4 +62,4 @@ waits as if it had claimed. The roster's snapshot has one more number for each s
 And the outside judge demanded that a claim count exactly once. It now accepts twice, over another box's unreleased binding, if the generation rises by two as well.
 
 **What is weaker.** A forgotten claim that no beat has told of used to be unserved. Now it may have been served for a beat's period, so commits in that time are lost with it, [as any forgotten commit is](bugs/G18-heir-serves-a-binding-that-went-back.md),
-unless an edge survives. And the roster keeps no record of a first heir that was replaced, and then sealed in a ride, once its successor has been replaced too.
+unless an edge survives. [That is a limit](bugs/X3-first-heirs-commits-go-with-its-claim.md). The roster also forgot a first heir that was replaced, and then sealed in a ride, once its successor had been replaced too. [That is fixed](bugs/X9-roster-forgets-a-riding-first-heir.md).

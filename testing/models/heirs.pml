@@ -18,10 +18,10 @@
 byte generation = 1;
 bool claimed;
 
-/* The roster: whether a box that has left had told of a claim, and those that left as the heir and may ride on */
+/* The roster: whether a box that has left had told of a claim, and those that may ride on and whose departure names the slot */
 byte heir = 1, former = DEAD_OWNER;
 bool reached;
-bool left[BOXES + 1], leftAsHeir[BOXES + 1], rides[BOXES + 1];
+bool left[BOXES + 1], leftAsHeir[BOXES + 1], forgotten[BOXES + 1], rides[BOXES + 1];
 
 /* Each box's stored beat, and the one on its way */
 typedef Beat { byte number; bool atOnce, tells }
@@ -121,8 +121,8 @@ end:
         printf("%d claims generation %d\n", me, generation);
         EACH(i) {
             awaits[me] = awaits[me] | (!isFirst[me] && AWAITED(i) -> BIT(i) : 0);
-            /* No record is kept of a rider that had been replaced as heir, once its successor has been too. */
-            rivals[me] = rivals[me] & ~(rides[i] && !leftAsHeir[i] && former != i -> BIT(i) : 0)
+            /* No record is kept of a box that was replaced twice while it was still a member. */
+            rivals[me] = rivals[me] & ~(rides[i] && forgotten[i] -> BIT(i) : 0)
         }
         i = 0; needsNoBeat[me] = isFirst[me] && STATED(me); isFirst[me] = false; step[me] = holding
     }
@@ -152,7 +152,13 @@ end:
 active proctype others() {
 end:
     do
-    :: d_step { heir < BOXES -> former = heir; heir++; printf("the heir is %d\n", heir) }
+    :: d_step {
+        heir < BOXES -> forgotten[former] = former != DEAD_OWNER && !left[former];
+#ifndef WITHOUT_KEEPING_A_SEALED_FORMER_HEIR
+        leftAsHeir[former] = left[former];
+#endif
+        former = heir; heir++; printf("the heir is %d\n", heir)
+    }
     :: d_step { claimed -> printf("the binding goes back\n"); claimed = false; generation = 1 }
     od
 }

@@ -1,7 +1,9 @@
 package lamplighter.protocol.state.roster;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.WitnessTerm;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayRideOn if present, nothing proves yet that it has stopped serving on this term, and no heir may wake its apps.
  *     Its ride counts from this departure.
  * @param sequences from its last beat. Only a change has them: the roster keeps them by slot.
- * @param slots those whose heir it was. Only the roster has them, and only while the departure is unconfirmed.
+ * @param slots those whose heir it was as it left, and in format 5 those for which the roster has since dropped it as the former heir. Only the roster has them, and only while the departure is unconfirmed.
  */
 public record Departure(
         int number,
@@ -55,6 +57,15 @@ public record Departure(
     Departure leaving(IntStream itsSlots) {
         List<Integer> waiting = mayRideOn == null ? null : itsSlots.boxed().toList();
         return new Departure(number, box, incarnation, epoch, at, cause, crashed, mayRideOn, null, waiting);
+    }
+
+    Departure alsoLeaving(Set<Integer> more) {
+        return slots == null || more.isEmpty()
+                ? this
+                : leaving(Stream.concat(slots.stream(), more.stream())
+                        .mapToInt(slot -> slot)
+                        .distinct()
+                        .sorted());
     }
 
     /** Whether the whole box went silent, rather than its agent alone. */

@@ -1,5 +1,7 @@
 package lamplighter.protocol.state.roster;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -37,6 +39,10 @@ final class RosterEdit {
     private @Nullable InitialBindings blanks;
     private @Nullable SortedSet<String> drained;
     private final List<Departure> departed = new ArrayList<>();
+
+    /** By the number of a box that had left, the slots of which it has ceased to be the former heir. */
+    private final SetMultimap<Integer, Integer> followedTwice = HashMultimap.create();
+
     private final List<SlotClasses.Group> classed = new ArrayList<>();
 
     RosterEdit(Roster start) {
@@ -137,6 +143,11 @@ final class RosterEdit {
                     .mapToObj(all::get)
                     .toList();
         }
+        if (!followedTwice.isEmpty()) {
+            departures = departures.stream()
+                    .map(gone -> gone.alsoLeaving(followedTwice.get(gone.number())))
+                    .toList();
+        }
         SlotTable named = standbys.finish();
         SlotTable reached = sequences.finish();
         return new Roster(
@@ -222,6 +233,12 @@ final class RosterEdit {
                 noLongerBlank(pairs[i]);
             }
             if (former != 0 && former != pairs[i + 1] && format >= Format.V4) {
+                // It may have been the first heir, and may ride on with a claim that the store has forgotten.
+                int earlier = (int) formerHeirs.get(pairs[i]);
+                if (format >= Format.V5
+                        && Roster.indexOf(Objects.requireNonNullElse(members, start.members()), earlier) < 0) {
+                    followedTwice.put(earlier, pairs[i]);
+                }
                 formerHeirs.set(pairs[i], former);
             }
             if (isDraining(former)) {

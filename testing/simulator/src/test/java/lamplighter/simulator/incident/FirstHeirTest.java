@@ -11,6 +11,7 @@ import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Machine;
 import lamplighter.simulator.store.StoredObject;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An orphan's first heir serves before any beat has told of its claim, and the store then forgets the claim. */
 class FirstHeirTest extends Incident {
@@ -90,6 +91,30 @@ class FirstHeirTest extends Incident {
 
         assertThat(serves(heir)).isTrue();
         assertThat(servers()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/X3-first-heirs-commits-go-with-its-claim.md",
+            withExceptions = KnownGapsTest.Gap.class)
+    void itsCommitsOutlastAForgottenClaimThoughNoBeatOrEdgeCanTellOfThem() {
+        BoxMachine heir = claimWithNoBeat(USUAL);
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+        long confirmed = shopsCount();
+        assertThat(confirmed).isPositive();
+        heir.powerOff();
+        for (var edge : fleet.edges()) {
+            edge.powerOff();
+            edge.wipe();
+            edge.start();
+        }
+        forgetTheClaim();
+
+        runUntil(() -> shop().generation() > servedGeneration || count(Event.DAMAGE_FOUND) > 0);
+
+        if (count(Event.DAMAGE_FOUND) == 0 && shopsCount() < confirmed) {
+            throw new KnownGapsTest.Gap("the next heir has every confirmed commit");
+        }
     }
 
     /** They would have the fleet halted. */
