@@ -14,6 +14,7 @@ import lamplighter.volume.tree.Owner;
  * @param modified in nanoseconds since 1970
  * @param size of a file, with its holes
  * @param parts those of a file that the archive has, in order
+ * @param isFilled whether the archive has zeros in place of the file's holes
  */
 record Member(
         String name,
@@ -23,8 +24,12 @@ record Member(
         Owner owner,
         long modified,
         long size,
-        List<Part> parts) {
+        List<Part> parts,
+        boolean isFilled) {
     static final int BLOCK = 512;
+
+    /** The comment of a member that {@link #isFilled}. Every other tar ignores a comment in silence. */
+    static final String FILLED = "lamplighter: zeros are holes";
 
     enum Kind {
         FILE('0'),
@@ -43,6 +48,10 @@ record Member(
     record Part(long offset, long length) {}
 
     long storedBytes() {
+        return lengthOf(parts);
+    }
+
+    static long lengthOf(List<Part> parts) {
         return parts.stream().mapToLong(Part::length).sum();
     }
 

@@ -1,5 +1,6 @@
 package lamplighter.node.archive;
 
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -21,7 +22,11 @@ import lamplighter.volume.tree.RegularFile;
 import lamplighter.volume.tree.Symlink;
 import lamplighter.volume.tree.Tree;
 
-/** Writes a copied volume as an archive: the app's folders, or all that is kept if it has none. Sockets are left out, as tar does. */
+/**
+ * Writes a copied volume as an archive: the app's folders, or all that is kept if it has none. Sockets are left out, as tar does.
+ *
+ * <p>BusyBox's tar needs zeros in place of holes. It gets them if the volume would then still fit its quota, which bounds the archive.
+ */
 public final class Packing {
     private static final int CHUNK = 1 << 20;
 
@@ -29,6 +34,7 @@ public final class Packing {
 
     private final Tree tree;
     private final List<String> folders;
+    private final long quota;
     private final TarWriter archive;
     private final Spool spool;
     private final Download.Meter meter;
@@ -38,13 +44,30 @@ public final class Packing {
     public Packing(Export export, Spool spool, OutputStream out, Download.Meter meter) {
         tree = export.copy().soundIndex().tree();
         folders = export.folders();
+        quota = export.quota();
         this.spool = spool;
         archive = new TarWriter(out);
         this.meter = meter;
     }
 
     public void run() throws IOException {
-        meter.add(0, tree.usage().bytes());
+        List<Named> members = walk();
+        long holes = members.stream()
+                .map(Named::inode)
+                .distinct()
+                .mapToLong(
+                        inode -> inode instanceof RegularFile file ? file.size() - Member.lengthOf(partsOf(file)) : 0)
+                .reduce(0, LongMath::saturatedAdd);
+        boolean fillsHoles = holes <= quota - tree.usage().bytes();
+        meter.add(0, tree.usage().bytes() + (fillsHoles ? holes : 0));
+        for (Named member : members) {
+            write(member.path(), member.inode(), fillsHoles);
+        }
+        archive.finish();
+    }
+
+    private List<Named> walk() {
+        var members = new ArrayList<Named>();
         Deque<Named> waiting = new ArrayDeque<>();
         for (String folder : folders.isEmpty() ? List.of("") : folders) {
             List<String> path = Unpacking.namesIn(Member.asBytes(folder));
@@ -60,37 +83,45 @@ public final class Packing {
             if (next.inode() instanceof Folder folder) {
                 String path = next.path().isEmpty() ? "" : next.path() + "/";
                 if (!path.isEmpty() && !folder.isPlaceholder()) {
-                    begin(path, Member.Kind.FOLDER, "", folder);
+                    members.add(new Named(path, folder));
                 }
                 var entries = new ArrayList<Entry>();
                 entries.addAll(folder.oldestFirst());
                 entries.sort(Comparator.comparing(Entry::name).reversed());
                 entries.forEach(entry -> waiting.push(new Named(path + entry.name(), entry.inode())));
             } else if ((next.inode().mode() & Inode.TYPE) != Inode.SOCKET) {
-                write(next.path(), next.inode());
+                members.add(next);
             }
         }
-        archive.finish();
+        return members;
     }
 
-    private void write(String path, Inode inode) throws IOException {
+    private void write(String path, Inode inode, boolean fillsHoles) throws IOException {
         String first = inode.links() > 1 ? firstNames.putIfAbsent(inode, path) : null;
-        if (first != null) {
+        if (inode instanceof Folder) {
+            begin(path, Member.Kind.FOLDER, "", inode);
+        } else if (first != null) {
             begin(path, Member.Kind.HARD_LINK, first, inode);
         } else if (inode instanceof Symlink link) {
             begin(path, Member.Kind.SYMLINK, link.target(), inode);
         } else if (inode instanceof RegularFile file) {
-            writeFile(path, file);
+            writeFile(path, file, fillsHoles);
         } else {
             begin(path, Member.Kind.FIFO, "", inode);
         }
     }
 
-    private void writeFile(String path, RegularFile file) throws IOException {
-        List<Member.Part> parts = tree.data().parts(file, Member.BLOCK).stream()
+    private List<Member.Part> partsOf(RegularFile file) {
+        return tree.data().parts(file, Member.BLOCK).stream()
                 .map(range -> new Member.Part(range.lowerEndpoint(), range.upperEndpoint() - range.lowerEndpoint()))
                 .toList();
-        archive.begin(member(path, Member.Kind.FILE, "", file, file.size(), parts));
+    }
+
+    private void writeFile(String path, RegularFile file, boolean fillsHoles) throws IOException {
+        List<Member.Part> written = partsOf(file);
+        boolean isFilled = fillsHoles && Member.lengthOf(written) < file.size();
+        List<Member.Part> parts = isFilled ? List.of(new Member.Part(0, file.size())) : written;
+        archive.begin(member(path, Member.Kind.FILE, "", file, file.size(), parts, isFilled));
         for (Member.Part part : parts) {
             for (long done = 0; done < part.length(); done += CHUNK) {
                 int length = (int) Math.min(CHUNK, part.length() - done);
@@ -105,11 +136,17 @@ public final class Packing {
     }
 
     private void begin(String path, Member.Kind kind, String target, Inode inode) throws IOException {
-        archive.begin(member(path, kind, target, inode, 0, List.of()));
+        archive.begin(member(path, kind, target, inode, 0, List.of(), false));
     }
 
     private static Member member(
-            String path, Member.Kind kind, String target, Inode inode, long size, List<Member.Part> parts) {
+            String path,
+            Member.Kind kind,
+            String target,
+            Inode inode,
+            long size,
+            List<Member.Part> parts,
+            boolean isFilled) {
         return new Member(
                 path,
                 kind,
@@ -118,6 +155,7 @@ public final class Packing {
                 new Owner(inode.uid(), inode.gid()),
                 inode.modified(),
                 size,
-                parts);
+                parts,
+                isFilled);
     }
 }

@@ -11,13 +11,15 @@ import lamplighter.operator.Session;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppVolume;
+import lamplighter.protocol.state.app.Definition;
 
 /**
  * An app's volume in local files, as it was at one moment after the export began.
  *
  * @param folders those that the app has now
+ * @param quota in bytes
  */
-public record Export(VolumeCopy copy, List<String> folders) {
+public record Export(VolumeCopy copy, List<String> folders, long quota) {
     /** @param evenIfOlder whether to take a head that is older than the last that was recorded */
     public static CompletableFuture<Export> of(
             Context context, String name, ObjectFiles files, boolean evenIfOlder, Progress progress) {
@@ -26,10 +28,10 @@ public record Export(VolumeCopy copy, List<String> folders) {
                     context.sender().conditions(),
                     "app " + name,
                     AppDefinitions.tagOf(app.app().ref(), app.versions()));
-            List<String> folders = app.versions().next().folders();
+            Definition definition = app.versions().next();
             AppVolume recorded = app.versions().volume();
             if (recorded == null) {
-                return completedFuture(of(new Download.Absent(), files, folders));
+                return completedFuture(of(new Download.Absent(), files, definition));
             }
             var volume = new AppVolume(
                     recorded.id(), recorded.bucket(), evenIfOlder ? Math.min(1, recorded.mark()) : recorded.mark());
@@ -43,7 +45,7 @@ public record Export(VolumeCopy copy, List<String> folders) {
                                             Download.askingOwner(
                                                     context, app.app().ref(), volume))
                                     .run())
-                            .thenApply(result -> of(result, files, folders)));
+                            .thenApply(result -> of(result, files, definition)));
         });
     }
 
@@ -60,14 +62,15 @@ public record Export(VolumeCopy copy, List<String> folders) {
                                         _ -> CompletableFuture.failedFuture(
                                                 OperatorException.conflict("an app has taken the volume back")))
                                 .run())
-                        .thenApply(result -> of(result, files, List.of())));
+                        .thenApply(result -> of(result, files, Definition.NONE)));
     }
 
-    private static Export of(Download.Result result, ObjectFiles files, List<String> folders) {
-        return switch (result) {
-            case Download.Copied copied -> new Export(copied.copy(), folders);
-            case Download.Absent() -> new Export(new VolumeCopy(new byte[0], files), folders);
+    private static Export of(Download.Result result, ObjectFiles files, Definition definition) {
+        VolumeCopy copy = switch (result) {
+            case Download.Copied copied -> copied.copy();
+            case Download.Absent() -> new VolumeCopy(new byte[0], files);
             case Download.Lost(String reason) -> throw Heads.loss(reason);
         };
+        return new Export(copy, definition.folders(), definition.volumeBytes());
     }
 }
