@@ -35,7 +35,7 @@ the volume of the name's next app. It now answers 404.
 
 ## Left as it is
 
-- A stopped edge does not wait for calls on its admin port, so it cuts exports and imports short. Both callers see that.
+- A stopped edge does not wait for calls on its admin port, so it cuts exports and imports short. Both callers see that. It was [fixed later](bugs/X22-stopped-edge-cuts-an-import.md).
 - A call lasts until its output is closed, so `sleep 8 &` holds it for 8 s.
 - A program that does not exist gives the runtime's 255, which is also the status of a call that is cut off.
 - A caller that read nothing for 70 s was cut off, with no status.

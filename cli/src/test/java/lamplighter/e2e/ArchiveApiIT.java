@@ -66,6 +66,28 @@ class ArchiveApiIT {
         }
     }
 
+    @Test
+    void anEdgeThatIsStoppedFinishesAnImport() throws IOException {
+        try (var started = Cluster.start(dir)) {
+            cluster = started;
+            cluster.ok("apps", "create", "wiki", "volume=/data", "pools=later");
+            Path tokens = Files.writeString(dir.resolve("tokens"), "panel apps\n");
+            edge = cluster.edgeUnder(List.of("env"), "e", "--admin-token-file=" + tokens, "--drain-timeout=5m");
+            edge.awaitAdminPort();
+
+            try (Socket socket = beginImport()) {
+                edge.signal("TERM");
+                edge.awaitLog("draining");
+                socket.getOutputStream().write(new byte[10240]);
+
+                assertThat(socket.getInputStream().readAllBytes())
+                        .asString(US_ASCII)
+                        .contains("HTTP/1.1 200", "undo_snapshot");
+            }
+            assertThat(edge.awaitExit()).isZero();
+        }
+    }
+
     /** Returns once the edge has asked for the body. */
     private Socket beginImport() throws IOException {
         var socket = new Socket();

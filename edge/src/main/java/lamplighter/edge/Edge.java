@@ -1,5 +1,6 @@
 package lamplighter.edge;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,12 +15,14 @@ import lamplighter.edge.logs.FormerBoxes;
 import lamplighter.edge.proxy.AccessLog;
 import lamplighter.edge.proxy.ErrorsAsJson;
 import lamplighter.edge.proxy.Proxy;
+import lamplighter.node.BootClock;
 import lamplighter.node.HostPort;
 import lamplighter.node.Meters;
 import lamplighter.node.Node;
 import lamplighter.node.admin.AdminServer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.routing.ControlPlane;
 import lamplighter.protocol.routing.EdgeDisk;
 import lamplighter.protocol.state.app.AppRef;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Edge implements AutoCloseable {
     private static final int LINK_THREADS = 2;
+    private static final Duration DRAIN_POLL = Duration.ofMillis(20);
 
     final ControlPlane control;
     final EdgePort dialer;
@@ -138,15 +142,19 @@ final class Edge implements AutoCloseable {
         return bound;
     }
 
-    /** Takes no more connections, and waits for the requests in hand. False if some were left after the timeout. */
+    /** Takes no more visitors, and waits for their requests and the API's changes. False if some were left after the timeout. */
     boolean drain(Duration timeout) {
         draining = true;
+        LocalTick deadline = BootClock.now().plus(timeout);
         boolean drained = relay.drain()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         flushAccessLog();
-        return drained;
+        while (admin.hasChanges() && BootClock.now().isBefore(deadline)) {
+            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
+        }
+        return drained && !admin.hasChanges();
     }
 
     private void flushAccessLog() {

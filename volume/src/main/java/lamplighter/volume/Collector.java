@@ -1,11 +1,17 @@
 package lamplighter.volume;
 
+import com.google.common.collect.Comparators;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -23,11 +29,17 @@ import org.jspecify.annotations.Nullable;
 final class Collector {
     static final int DELETES_AT_ONCE = 4;
 
+    /** An upload that has stored nothing for so long is given up. If it was only paused, it is refused when it goes on. */
+    private static final Duration UPLOAD_ABANDONED = Duration.ofDays(1);
+
     private final VolumeStore store;
     private final Set<ObjectId> named = new HashSet<>();
 
     /** The objects of the snapshots that the bucket has lost. Each may name any older object, and may have been restored since. */
     private final NavigableSet<ObjectId> lostSnapshots = new TreeSet<>();
+
+    /** For each opening that has objects, how long ago the last was stored. */
+    private final NavigableMap<Integer, Duration> idleFor = new TreeMap<>();
 
     Collector(VolumeStore store) {
         this.store = store;
@@ -50,6 +62,14 @@ final class Collector {
                     },
                     _ -> done.accept(false));
         });
+    }
+
+    /** After a collection: the last opening beyond that one, if it and all between are {@linkplain Staging uploads} that were abandoned. */
+    Optional<Integer> abandonedAfter(int opening) {
+        return idleFor.tailMap(opening, false).entrySet().stream()
+                .takeWhile(upload -> upload.getValue().compareTo(UPLOAD_ABANDONED) >= 0)
+                .map(Map.Entry::getKey)
+                .max(Integer::compare);
     }
 
     void deleteWhere(Predicate<String> isGarbage, int atOnce, Runnable done) {
@@ -77,7 +97,15 @@ final class Collector {
     private void list(Predicate<String> isWanted, Consumer<List<String>> found) {
         List<String> keys = new ArrayList<>();
         RetriedReads.list(store.context(), store.id().prefix(), page -> {
-            page.entries().stream().map(ListResult.Entry::key).filter(isWanted).forEach(keys::add);
+            for (ListResult.Entry entry : page.entries()) {
+                ObjectId id = idOf(entry.key());
+                if (id != null) {
+                    idleFor.merge(id.opening(), page.now().since(entry.modified()), Comparators::min);
+                }
+                if (isWanted.test(entry.key())) {
+                    keys.add(entry.key());
+                }
+            }
             if (page.continuation() == null) {
                 found.accept(keys);
             }

@@ -131,6 +131,11 @@ final class Draft {
         snapshots.removeIf(snapshot -> snapshot.id().equals(id));
     }
 
+    /** The next head is of that opening, so an upload for it or an earlier one is garbage from then on, and is never put in place. */
+    void overtake(int opening) {
+        last = last.raisedTo(Math.max(opening, last.opening()));
+    }
+
     /** The next head lists its objects afresh. */
     void forgetBase() {
         base = null;

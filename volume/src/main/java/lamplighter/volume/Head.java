@@ -86,15 +86,23 @@ record Head(
 
     /** An opening that keeps the mark, so that no number of them hides a head that went back. */
     Head takenBack(long newToken) {
-        int next = Math.incrementExact(opening);
+        return renumbered(Math.incrementExact(opening), newToken, 0);
+    }
+
+    /** For its own opener, which goes on under a later number. */
+    Head raisedTo(int newOpening) {
+        return renumbered(newOpening, token, serial);
+    }
+
+    private Head renumbered(int newOpening, long newToken, int newSerial) {
         return new Head(
                 generation,
-                next,
+                newOpening,
                 newToken,
                 lineage,
                 mark,
                 madeAt,
-                0,
+                newSerial,
                 manifest,
                 snapshots,
                 checkpoint,

@@ -13,7 +13,7 @@ import lamplighter.protocol.state.app.VolumeEdit;
  * A new version of a volume, uploaded beside the present one while its owner goes on. One {@link VolumeEdit} then puts it in place.
  *
  * <p>Its objects belong to an opening that lies far ahead, so no collector touches them. The edit becomes that opening, unless the head has
- * reached it first. So what an interrupted upload leaves is collected after the next one, and no clock or record is needed.
+ * reached it first. So what an interrupted upload leaves is collected after the next one, or once an owner has found it a day old and overtaken it.
  */
 public final class Staging {
     /** More openings than an owner makes during any upload. */

@@ -454,7 +454,8 @@ public final class Volume implements Version {
 
     private @Nullable FetchResult excuse(ObjectId missing, Head present) {
         Ending superseded = supersededBy(present);
-        if (superseded != null) {
+        // Its own save raises the opening too, to overtake an upload.
+        if (superseded != null && present.token() != acknowledged.token()) {
             return superseded;
         }
         return draft.objects().contains(missing) ? null : new FetchResult.Outdated();
@@ -466,14 +467,25 @@ public final class Volume implements Version {
             context.after(context.jitter(COLLECT_AFTER), () -> {
                 collectionPlanned = false;
                 collections++;
-                new VolumeStore(context, id).collect(finished -> {
+                var collector = new Collector(new VolumeStore(context, id));
+                collector.collect(finished -> {
                     collections--;
                     if (!finished) {
                         planCollection();
                     }
+                    collector.abandonedAfter(acknowledged.opening()).ifPresent(this::overtake);
                 });
             });
         }
+    }
+
+    private void overtake(int upload) {
+        order(
+                () -> {
+                    draft.overtake(upload);
+                    return null;
+                },
+                _ -> planCollection());
     }
 
     private void offerRoom() {

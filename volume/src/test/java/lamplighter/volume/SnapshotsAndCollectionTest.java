@@ -99,6 +99,29 @@ class SnapshotsAndCollectionTest {
     }
 
     @Test
+    void whatAKilledImportHasLeftIsCollectedAfterADayAndIsNeverPutInPlace() {
+        ObjectId kept = owner.add(10);
+        owner.save("one");
+        Staging staging = yard.store().stage(yard.view());
+        StoredObject part = staging.make(new byte[10]);
+        yard.world.await(staging.put(part));
+        VolumeEdit late = yard.world.await(staging.finish(new byte[1], List.of(part.id()), "undo"));
+        var _ = yard.owner(2);
+        yard.world.runFor(Duration.ofHours(25));
+        assertThat(yard.storedObjects()).contains(part.id());
+
+        Yard.Owner next = yard.owner(3);
+        ObjectId before = next.add(10);
+        yard.world.runFor(ofMinutes(4));
+        ObjectId after = next.add(10);
+        assertThat(next.save("two")).isInstanceOf(SaveResult.Saved.class);
+        assertThat(yard.<Boolean>await(yard.store()::collect)).isTrue();
+
+        assertThat(yard.storedObjects()).containsExactlyInAnyOrder(kept, before, after);
+        assertThat(yard.view().objectionTo(late)).contains("overtaken");
+    }
+
+    @Test
     void aRestoreCanBeUndoneAndIsNotDoneTwice() {
         ObjectId old = keptOnlyBy("kept");
         assertThat(restore("kept", "undo")).isInstanceOf(EditResult.Made.class);

@@ -31,12 +31,12 @@ import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -62,7 +62,7 @@ public final class AdminServer implements AutoCloseable {
     private final SequencedSet<Channel> idle = new LinkedHashSet<>();
 
     /** Connections that wait for the answer to a change. */
-    private final Set<Channel> changing = new HashSet<>();
+    private final Set<Channel> changing = ConcurrentHashMap.newKeySet();
 
     private boolean refusing;
     private volatile boolean retired;
@@ -191,6 +191,11 @@ public final class AdminServer implements AutoCloseable {
     /** Another process has the port now, so each connection closes after its next answer. */
     public void retire() {
         retired = true;
+    }
+
+    /** Whether a change, an export or an import has yet to be answered in full. */
+    public boolean hasChanges() {
+        return !changing.isEmpty();
     }
 
     public boolean hasConnections() {
