@@ -9,3 +9,6 @@
 **Fix.** Its reads of that key now wait for the mark too (`Crossing`). `move.pml` has no lost objects, and is unchanged.
 
 **Test.** `CrossingTest.aWriterDoesNotReadItsWriteBackBeforeTheFrozenVersionIsOutdated`. The seed passes.
+
+**A second reader** found one more way to that read. If the target lacks a key and the source has it frozen, the target is asked again, and that answer did not wait for the mark. A write that landed between the two was read back unmarked.
+Both answers now take one path. `CrossingTest.norIfItsWriteLandsInTheMiddleOfTheRead` shows it. The same reader found nothing against [the fix before this one](seed-93004222-beat-thaws-in-the-source.md).

@@ -104,16 +104,20 @@ public final class Crossing implements Bucket {
             if (result instanceof GetResult.Missing missing) {
                 source.get(key, null, isOfNoSlot(key) ? reply : old -> getFromSource(key, known, old, missing, reply));
             } else {
-                if (!(result instanceof Failure) && !isPage(key)) {
-                    crossed.add(key);
-                }
-                if (result instanceof GetResult.Found && sentAcross.contains(key) && !outdated.contains(key)) {
-                    outdate(key, reply::accept, () -> reply.accept(result));
-                } else {
-                    reply.accept(result);
-                }
+                answerFromTarget(key, result, reply);
             }
         });
+    }
+
+    private void answerFromTarget(String key, GetResult result, Consumer<GetResult> reply) {
+        if (!(result instanceof Failure) && !isPage(key)) {
+            crossed.add(key);
+        }
+        if (result instanceof GetResult.Found && sentAcross.contains(key) && !outdated.contains(key)) {
+            outdate(key, reply::accept, () -> reply.accept(result));
+        } else {
+            reply.accept(result);
+        }
     }
 
     /** It is only asked of both buckets. Any other absent key takes so many requests that a few errors would fail a test of access. */
@@ -154,7 +158,7 @@ public final class Crossing implements Bucket {
                         }
                         answer.run();
                     } else {
-                        reply.accept(again);
+                        answerFromTarget(key, again, reply);
                     }
                 });
             case GetResult.Found found -> reply.accept(show(key, found, known, missing.now()));

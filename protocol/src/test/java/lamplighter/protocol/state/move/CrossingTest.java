@@ -149,6 +149,31 @@ class CrossingTest {
         assertThat(Frozen.decode(world.body(key)).orElseThrow().outdatedBy()).isEqualTo(move.id());
     }
 
+    /** A read asks the target, the source, and the target again. */
+    @Test
+    void norIfItsWriteLandsInTheMiddleOfTheRead() {
+        String key = "rosters/choices";
+        var version = new Frozen(new ETag("old"), new StoreTime(0), new byte[] {1}, null);
+        world.store(key, version.inSource(move, key, null).body());
+        var source = new HeldCalls(context);
+        var target = new HeldCalls(context);
+        var whole = new PrefixedBucket(target, "to/");
+        var writer = new Crossing(source.context(), move, new PrefixedBucket(whole, move.root()), whole, () -> {});
+        target.hold("put to/" + move.root() + key);
+        writer.put(new Write(key, null, new byte[] {1}), _ -> {});
+        world.runUntil(target::holdsAny);
+        source.hold("get " + key);
+        writer.get(key, null, replies::add);
+        world.runUntil(source::holdsAny);
+        world.store("to/" + move.root() + key, new byte[] {2});
+
+        source.release();
+        world.runUntil(() -> !replies.isEmpty());
+
+        assertThat(replies).singleElement().isInstanceOf(GetResult.Found.class);
+        assertThat(Frozen.decode(world.body(key)).orElseThrow().outdatedBy()).isEqualTo(move.id());
+    }
+
     private Crossing crossingFrom(Context source) {
         var whole = new PrefixedBucket(context.bucket(), "to/");
         return new Crossing(source, move, new PrefixedBucket(whole, move.root()), whole, () -> {});
