@@ -29,7 +29,7 @@ Without each safeguard of `sweep.pml`, whose flag begins with `WITHOUT_`, Spin f
 | `A_RUNNING_FLEET` | A restore has taken the volume back, and has yet to write the catalog. |
 | `THE_NOTES_FLOOR`, `THE_ROSTER_AFTER_THE_CATALOG` | An app that a backup lacks is taken for a deleted one. |
 
-The model takes a tombstone to be for good. An import's first head that lands over an hour late, after the tombstone has gone, could be taken back while a second paused sweep still deletes.
+A first head can land after the tombstone has gone, while a second paused sweep still deletes. So [every first head is empty](bugs/X4-late-first-head-revives-a-swept-volume.md), and an empty one is never taken back (`AN_EMPTY_FIRST_HEAD`).
 
 ## Moves
 

@@ -90,6 +90,6 @@ instructions for AES, SHA-256 and MD5. These ran side by side, at a load of 25 t
 
 - A head that goes back is noticed only if [somebody tells the heir](forgotten-saves.md). That takes a store that breaks its contract.
 - Against an old owner that ignores its lease and saves without a pause, an opening needs several tries, and has no bound.
-- A volume whose manifest's base is lost cannot be opened, even to restore it. Its snapshots can still be read. A lost snapshot stops collection until it is dropped.
+- A volume whose manifest's base is lost cannot be opened until it is [restored](bugs/X14-lost-list-stops-a-restore.md). A lost snapshot keeps older objects from being collected until it is dropped.
 - An heir puts the carried objects again, and reads back each that was already there.
 - With versioning on, the bucket keeps every head until its old versions expire: about 100 KB for each save of a busy database.

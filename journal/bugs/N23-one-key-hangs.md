@@ -27,6 +27,9 @@ No object tells of that claim, so the first owner cannot tell the runs apart if 
 
 Only the word of every box that was a member since could rule that out, and only if none has died. That was not built: it is a round of the whole fleet, for a store that loses an object within the few seconds between two owners.
 
+Such a claim is now served only once a beat has told of it, so the beats could rule out a commit. But a claim may have landed, and be about to be told, as the copy is written back. That would turn a lost binding, which is only dark,
+into [a forgotten claim](K58-undone-claim-is-made-twice.md), which can have two owners. So this was not built either.
+
 `aBindingThatIsLostAfterItWasDisownedIsServedAgain` is expected to fail. `butNotFromThatCopyIfAnHeirHasCommittedAndDied` holds any fix to the second run.
 
 **Models.** In `disown.pml` a box may give a slot up at any moment, so a new reason to do so adds no run. It now also loses the binding, and breaks `WITHOUT_DROPPING_THE_DISOWNED_COPY`, which is the second run above.
