@@ -88,7 +88,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 
 - Members are named as in the container, without the leading slash, and their owners are the container's numeric ids, which end at 65535. Modes, times, links, FIFOs and holes are kept, and sockets and extended attributes are left out. An export shows one moment, and needs room for the volume in `--temp`.
 - An import replaces the whole volume. It also works before the app's first run. A folder that the archive lacks is filled from the image again. An export lacks the folders that `volume=` has taken away, unless that was all of them.
-- The archive may be in GNU, pax or ustar format, and must not be compressed. It is refused if it is empty, damaged, cut short or over the quota, or has a device or a path outside the folders. What a killed import has uploaded stays in the bucket until the next import, or the app's deletion.
+- The archive may be in GNU, pax or ustar format, and must not be compressed. It is refused if it is empty, damaged, cut short or over the quota, or has a device or a path outside the folders. What a killed import has uploaded stays in the bucket until the next import, the app's deletion, or a run of the app a day or more later.
 
 ### Snapshots
 
