@@ -24,7 +24,6 @@ So trimming calls cannot keep the 27 s; only an earlier watch can. On a store th
 
 Eight later draws took 29.7 to 31.1 s. In one trace, 2 s of that were lost when the watch passed to a new warden through the mark, which can prove only what it says.
 
-Seed 571000473 of the `files` campaign fails `DeathKnownIn45`, and looks like a case of this. A sealed beat is deleted while the roster cannot be read.
-It is written again 1.4 s after the roster is back, and the member is still listed 13.4 s later. It was not traced further.
+Seed 571000473 looked like a case of this, and [had another cause](seed-571000473-lost-seal-is-waited-out-again.md).
 
 **Test.** `aDeadMemberWhoseBeatWasDeletedLeavesSoonAfterAnOutage` in `KnownGapsTest`, expected to fail.

@@ -6,6 +6,7 @@ import java.util.Optional;
 import lamplighter.protocol.kernel.Checksum;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.protocol.kernel.bucket.GetResult;
+import lamplighter.protocol.kernel.bucket.Moves;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.roster.RosterHead;
@@ -77,6 +78,10 @@ public record BucketMove(
      * if it rose, the beat would look like a copy, and its lease would be waited out again.
      */
     StoreTime translate(StoreTime stamp) {
-        return began.since(stamp).compareTo(SILENT) < 0 ? new StoreTime(stamp.epochMillis() + clockLeadMillis) : stamp;
+        return clock().keeps(stamp) ? stamp : new StoreTime(stamp.epochMillis() + clockLeadMillis);
+    }
+
+    Moves.Clock clock() {
+        return new Moves.Clock(Duration.ofMillis(clockLeadMillis), began.minus(SILENT));
     }
 }

@@ -254,7 +254,7 @@ public final class MovingBucket implements Bucket {
             Route taken = routeOf(move);
             route = taken;
             lookedAt = context.now();
-            context.bucketHealth().moves().begin(Duration.ofMillis(move.clockLeadMillis()));
+            context.bucketHealth().moves().begin(move.clock());
             context.report(Event.BUCKET_MOVING, "following the cluster to " + move.to());
             carry(taken, created.keys());
             awaitEnd(taken);

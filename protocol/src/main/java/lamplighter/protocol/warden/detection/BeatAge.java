@@ -2,6 +2,7 @@ package lamplighter.protocol.warden.detection;
 
 import java.time.Duration;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Moves;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.cluster.Timings;
@@ -90,9 +91,15 @@ record BeatAge(
                 : new BeatAge(tag, written, stamped, storeNow, since, passed, found.orWorse(order));
     }
 
-    /** The same watch, by a clock that is so far ahead. */
-    BeatAge shifted(Duration lead) {
-        Duration back = lead.negated();
+    /**
+     * The same watch, by the clock of a move's target. A stamp that the move keeps must not rise, or the next version's, if that
+     * is kept too, would look older than this one.
+     */
+    BeatAge shifted(Moves.Clock clock) {
+        boolean isKept = order == Order.FORWARD && written != null && clock.keeps(written);
+        Duration back = isKept && clock.lead().isPositive()
+                ? Duration.ZERO
+                : clock.lead().negated();
         Passed moved = passed.equals(Passed.NONE) ? passed : new Passed(passed.stamped.minus(back), passed.since);
         return new BeatAge(tag, null, stamped.minus(back), storeNow.minus(back), since, moved, order);
     }

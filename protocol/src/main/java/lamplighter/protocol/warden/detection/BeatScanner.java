@@ -139,8 +139,8 @@ public final class BeatScanner {
         table.saw(observed, found.tag(), found.modified(), found.body().length, storeNow);
         observed.loadChanged = false;
         Beat beat = Beat.decode(observed.box, found.body()).orElse(null);
-        observed.read = new ObservedBeat.Read(
-                beat, found.tag(), epoch, now, requireNonNull(observed.age).seemsSince(now));
+        observed.keep(new ObservedBeat.Read(
+                beat, found.tag(), epoch, now, requireNonNull(observed.age).seemsSince(now)));
         if (beat != null) {
             observed.dated(dated(beat, found.tag(), found.modified(), now));
             Beat.Version barred = beat.barred();

@@ -42,6 +42,8 @@ public final class BeatTable {
     /** A warden starts its {@link WorkingTime} once a beat is this late. */
     private static final Duration LATE = Timings.BEAT_SLACK.dividedBy(2);
 
+    private static final Duration SILENT = Timings.BEAT_SLACK.multipliedBy(2);
+
     /** A move measures its clocks' difference in whole seconds, and rounds it up. */
     private static final Duration LEAD_ERROR = StoreTime.WOBBLE.plus(StoreTime.GRAIN);
 
@@ -64,7 +66,6 @@ public final class BeatTable {
 
     private boolean wantsWrites;
     private int movesSeen;
-    private Duration clockLead = Duration.ZERO;
 
     public BeatTable(Context context, RosterFollower follower, String ownBox) {
         this.ownBox = ownBox;
@@ -99,11 +100,9 @@ public final class BeatTable {
 
     /** Without this, a move's change of clock would make the last beat of a dead box look as if it had been put back. */
     private void followMoves() {
-        if (movesSeen != moves.begun()) {
-            Duration lead = moves.clockLead().minus(clockLead);
-            all().forEach(observed -> observed.shift(lead));
-            movesSeen = moves.begun();
-            clockLead = moves.clockLead();
+        while (movesSeen < moves.begun().size()) {
+            Moves.Clock clock = moves.begun().get(movesSeen++);
+            all().forEach(observed -> observed.shift(clock));
         }
     }
 
@@ -141,6 +140,22 @@ public final class BeatTable {
                 || (observed.isRead()
                         && isOverdue(observed)
                         && missed(observed).compareTo(periodOf(observed).plus(LATE)) >= 0);
+    }
+
+    /** Whether it is a suspect, or would be one if it beat at the usual period. */
+    public boolean isSilent(Member member) {
+        ObservedBeat observed = of(member.box());
+        return isSuspect(member)
+                || (observed.isRead() && isOverdue(observed) && missed(observed).compareTo(SILENT) >= 0);
+    }
+
+    public boolean isMissedByWitnesses(Member member) {
+        return of(member.box()).isMissedByWitnesses(context.now());
+    }
+
+    /** Whether this box, and so probably the others, states over half of the longest lease. */
+    public boolean isLeaseLong() {
+        return usualLease.compareTo(Timings.LONGEST_LEASE.dividedBy(2)) > 0;
     }
 
     /** Whether its last beat is older than this agent. They may have lost power together, and it may be on its way back. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Moves;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.beat.Beat;
@@ -108,6 +109,9 @@ final class ObservedBeat {
     /** The last watch that ended, because its version was replaced or has vanished. */
     private @Nullable BeatAge former;
 
+    /** The last read that showed a seal. */
+    private @Nullable Read lastSeal;
+
     /** The watch that the progress marks hand on. */
     private @Nullable BeatAge handedOn;
 
@@ -203,9 +207,9 @@ final class ObservedBeat {
     }
 
     /** From now on, stamps are by the clock of another store. */
-    void shift(Duration lead) {
+    void shift(Moves.Clock clock) {
         changed();
-        UnaryOperator<@Nullable BeatAge> shift = watch -> watch == null ? null : watch.shifted(lead);
+        UnaryOperator<@Nullable BeatAge> shift = watch -> watch == null ? null : watch.shifted(clock);
         age = shift.apply(age);
         former = shift.apply(former);
         handedOn = shift.apply(handedOn);
@@ -289,6 +293,18 @@ final class ObservedBeat {
     void holds(Member member) {
         displacement = null;
         handedOn = handedOn != null && handedOn.tag().value().equals(member.incarnation()) ? null : handedOn;
+    }
+
+    void keep(Read latest) {
+        read = latest;
+        lastSeal = latest.beat() != null && latest.beat().isSealed() ? latest : lastSeal;
+    }
+
+    /** The member's seal, if that was the last version to be seen before the key was lost or corrupted. */
+    @Nullable
+    Beat lostSealOf(Member member) {
+        Beat seal = lastSeal != null && former != null && former.tag().equals(lastSeal.tag()) ? lastSeal.beat() : null;
+        return seal != null && seal.incarnation().equals(member.incarnation()) ? seal : null;
     }
 
     /** The body last read, of whichever version. */

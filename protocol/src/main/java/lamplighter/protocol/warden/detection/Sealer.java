@@ -146,7 +146,7 @@ public final class Sealer {
 
     /**
      * A member's beat is missing or corrupt. It may have stated any lease, so an eviction with the longest takes its
-     * place, and is watched.
+     * place, and is watched. A seal is final, so one that was lost is only written again.
      */
     private void barUnreadable(ObservedBeat observed, Member member) {
         ObservedBeat.Read read = requireNonNull(observed.read);
@@ -157,6 +157,22 @@ public final class Sealer {
             return; // The whole bucket may be lost, and must not be quietly filled again.
         }
         String cause = "its beat was " + (read.tag() == null ? "deleted" : "corrupt");
+        Beat seal = observed.lostSealOf(member);
+        if (seal != null) {
+            scanner.rewrite(
+                    observed,
+                    seal.witnesses() == null
+                            ? seal.sealed(
+                                    context.uniqueId(),
+                                    seal.cause(),
+                                    requireNonNull(seal.verdict()).crashed())
+                            : seal.sealedUnconfirmed(context.uniqueId(), seal.cause(), seal.witnesses()),
+                    () -> context.report(
+                            Event.BARRED_UNREADABLE,
+                            "sealed incarnation %s of %s again: %s"
+                                    .formatted(member.incarnation(), member.box(), cause)));
+            return;
+        }
         Beat standIn = Beat.standIn(
                 member.incarnation(),
                 member.profile(),

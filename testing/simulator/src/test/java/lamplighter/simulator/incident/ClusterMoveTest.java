@@ -17,7 +17,6 @@ import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.Departure;
 import lamplighter.simulator.check.IncarnationHistory;
-import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster moves to another bucket while it serves. */
 class ClusterMoveTest extends Incident {
@@ -289,9 +287,6 @@ class ClusterMoveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/seed-92003490-sleeper-doubts-a-beat-after-a-move.md",
-            withExceptions = Violation.class)
     void evenIfTheTargetsClockIsAhead() {
         assertThat(secondsToSealAfterSleep(56)).isLessThan(15);
     }

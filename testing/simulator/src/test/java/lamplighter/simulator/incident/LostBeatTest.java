@@ -55,6 +55,28 @@ class LostBeatTest extends Incident {
         assertThat(runUntilShopLeaves(dead)).isLessThan(45);
     }
 
+    /** A late delete can do that. While the roster cannot be read, nobody may write in the beat's place. */
+    @Test
+    void aSealThatIsLostBeforeTheRosterRecordsItIsNotWaitedOutAgain() {
+        open(3, 0, 3, Settings.DEFAULT.withRebalance(false));
+        BoxMachine dead = wardens().getLast();
+        IncarnationHistory life = lifeOf(dead);
+        BoxMachine sealer = wardens().getFirst();
+        fleet.boxes().forEach(box -> box.uplink().delayRequests("put roster", FOR_GOOD, seconds(14)));
+        dead.powerOff();
+        runUntil(life::isSealed);
+        runFor(3);
+        sealer.powerOff();
+        fleet.store().table().lose(Beat.key(dead.name()));
+        runFor(2);
+
+        Beat stored = Beat.decode(
+                        fleet.store().table().peek(Beat.key(dead.name())).body())
+                .orElseThrow();
+        assertThat(stored.isSealed()).isTrue();
+        assertThat(runUntil(() -> !isMember(life))).isLessThan(15);
+    }
+
     private BoxMachine loseTheOwnersBeat(Duration cut) {
         BoxMachine box = owner();
         runUntilItHasBeaten(box);
