@@ -120,8 +120,7 @@ final class RosterWriter {
             placedAt = context.now();
             change = leading ? change.withTroubles(assigner.troubles(roster)) : change;
             change = change.withHeirs(assigner.heirs(roster, change, leading));
-            change = change.withStandbys(
-                    assigner.standbys(change.size() == 0 ? roster : roster.next(change), follower.storeNow()));
+            change = change.withStandbys(assigner.standbys(roster, change, follower.storeNow()));
         }
         if (!requireNonNull(change.joined()).isEmpty() && !isMember.getAsBoolean()) {
             change = change.starting(follower.coldStart());

@@ -28,6 +28,7 @@ import lamplighter.protocol.warden.detection.BeatTable;
 import lamplighter.protocol.warden.detection.LoadReader;
 import lamplighter.protocol.warden.detection.OthersSuspects;
 import lamplighter.protocol.warden.placement.Fitness;
+import lamplighter.protocol.warden.placement.LateClaims;
 import lamplighter.protocol.warden.placement.Loads;
 import lamplighter.protocol.warden.placement.MoveSchedule;
 import lamplighter.protocol.warden.placement.Placement;
@@ -136,19 +137,25 @@ final class SlotAssigner {
         return alarmChanged || !before.containsAll(suspects);
     }
 
-    /** The standbys to write along with a change that leads to this roster. */
-    int[] standbys(Roster next, StoreTime now) {
+    /** The standbys to write along with that change. */
+    int[] standbys(Roster roster, Change change, StoreTime now) {
+        Roster next = change.size() == 0 ? roster : roster.next(change);
         BucketHealth health = context.bucketHealth();
         // The leases of an outage's dead are over already, and on a slow bucket this write would hold up their
         // departure.
         boolean sealsComeFirst = health.isSlow() && !context.elapsed(health.returnedAt(), Deadlines.KNOWN_AFTER_OUTAGE);
-        if (sealsComeFirst || health.choked()) {
+        if (health.choked()) {
             return new int[0];
         }
         // If this warden's calls lag too, the fault is the bucket's, and a standby would be no quicker.
         Predicate<Member> slow = member -> member.state() == BoxState.PROBATION && !health.isLagging();
         // Only so many unwell boxes are emptied, and that cap must not keep an orphan with one that cannot claim it.
         Predicate<Member> doubted = slow.or(member -> member.state() == BoxState.UNWELL || member.isStuck());
+        Set<Integer> silent = table.dueMembers().stream()
+                .filter(member -> table.isSilent(member) && !table.fellSilentBeforeWeStarted(member))
+                .map(Member::number)
+                .collect(Collectors.toSet());
+        var late = new LateClaims(roster, next, silent, table.isLeaseLong(), table::isMissedByWitnesses, now);
         // After a power cut, the first few boxes to be back would stand by for the whole fleet.
         int[] pairs = Standbys.changes(
                 next,
@@ -159,8 +166,9 @@ final class SlotAssigner {
                 loads,
                 doubted.or(table::isSuspect).and(Predicate.not(table::fellSilentBeforeWeStarted)),
                 doubted.or(table::isOverdue),
-                othersSuspects.addedTo(alarms.current(), next));
-        Standbys.openChains(pairs, next, table::isSuspect, now);
+                othersSuspects.addedTo(alarms.current(), next),
+                late);
+        pairs = sealsComeFirst ? late.keepOnlyTheirs(pairs) : pairs;
         othersSuspects.named(next, pairs);
         return pairs;
     }

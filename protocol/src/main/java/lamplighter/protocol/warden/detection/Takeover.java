@@ -108,7 +108,7 @@ public final class Takeover {
         }
         if (seal != null
                 && rank >= Wardens.COUNT
-                && (context.bucketHealth().isSlow() || canAffordToWait())
+                && (context.bucketHealth().isSlow() ? areManySilent() : canAffordToWait())
                 && inTouchSince().isBefore(follower.mark().writtenAbout())) {
             seal = seal.plus(
                     IN_A_CROWD); // Whoever renews the mark is making them as fast as the bucket and its CPU allow.
@@ -187,6 +187,11 @@ public final class Takeover {
         return follower.roster().members().size() > MOST_UNDER_A_THROTTLE
                 && context.elapsed(inTouchSince(), Deadlines.KNOWN_AFTER_OUTAGE)
                 && wardens().stream().anyMatch(follower.mark().mark()::clears);
+    }
+
+    /** A few seals take no longer than one, even on a slow bucket. If those are late, it is not for want of requests. */
+    private boolean areManySilent() {
+        return follower.mark().mark().silent().size() > MOST_UNDER_A_THROTTLE;
     }
 
     /** In a large fleet each box makes few calls, so most have met no throttle in the last few seconds. */

@@ -2,7 +2,6 @@ package lamplighter.protocol.warden.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,10 +11,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.Constraint;
 import lamplighter.protocol.state.cluster.BoxState;
-import lamplighter.protocol.state.cluster.Deadlines;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Roster;
 
@@ -26,7 +23,7 @@ import lamplighter.protocol.state.roster.Roster;
  *
  * <p>On an {@link Alarm}, only the awake slots get standbys. Their owner holds them, so no standby can take one by mistake.
  *
- * <p>A standby that goes silent too opens the slot to all, as does a {@linkplain #openChains second heir}, so a chain of dying heirs is short. None of this can
+ * <p>A standby that goes silent too opens the slot to all, as does a {@linkplain LateClaims late claim}, so a chain of dying heirs is short. None of this can
  * take a slot from a member (rule 9), so a false alarm costs only the reads.
  *
  * <p>A standby holds what it has claimed for as long as it is named, so one that must give its slots up is replaced too.
@@ -40,9 +37,6 @@ public final class Standbys {
 
     /** Of the fleet. If fewer boxes took all the orphans, rebalancing would move many again. */
     private static final double LEAST_IN_CALM_POOLS = 0.4;
-
-    /** Over a longer time, many more slots would lose two heirs by chance. */
-    private static final Duration CHAIN_WITHIN = Deadlines.REBOUND.dividedBy(2);
 
     private Standbys() {}
 
@@ -59,10 +53,11 @@ public final class Standbys {
             Loads loads,
             Predicate<Member> suspect,
             Predicate<Member> overdue,
-            Alarm alarm) {
+            Alarm alarm,
+            LateClaims late) {
         Set<Integer> silent =
                 roster.members().stream().filter(suspect).map(Member::number).collect(Collectors.toSet());
-        if (silent.isEmpty() && alarm.raised().isEmpty() && roster.standbys() == null) {
+        if (silent.isEmpty() && !late.mayBeAny() && alarm.raised().isEmpty() && roster.standbys() == null) {
             return new int[0];
         }
 
@@ -84,8 +79,11 @@ public final class Standbys {
                 if (!roster.lacksStandby(slot)) {
                     pairs.add(slot).add(-roster.heirNumber(slot));
                 }
+            } else if (!roster.isOpenToAll(slot) && !able.isEmpty() && late.includes(slot)) {
+                needy.add(slot);
             } else if ((heir != null
                             && !overdue.test(heir)
+                            && !late.isBeingTried(slot)
                             && !alarm.unanswering().contains(heir.number()))
                     || (standbyLeaves && able.isEmpty())) {
                 pairs.add(slot).add(0);
@@ -110,34 +108,10 @@ public final class Standbys {
                 (members, slots) ->
                         Placement.place(roster, fitness, loads, new Takers(members, fitness, isAble), slots));
         for (int i = 0; i < placed.length; i += 2) {
-            pairs.add(placed[i]).add(roster.standbyNumber(placed[i]) == 0 ? placed[i + 1] : -placed[i + 1]);
+            boolean isOpen = roster.standbyNumber(placed[i]) != 0 || late.includes(placed[i]);
+            pairs.add(placed[i]).add(isOpen ? -placed[i + 1] : placed[i + 1]);
         }
         return pairs.build().toArray();
-    }
-
-    /**
-     * Amends those pairs. On a short lease an heir is sealed before its standby looks silent, so the dead standby becomes the heir and gets
-     * a standby of its own, again and again. A slot that has been passed on twice since such deaths began is opened to all.
-     */
-    public static void openChains(int[] pairs, Roster roster, Predicate<Member> isSilent, StoreTime now) {
-        for (int i = 0; i < pairs.length; i += 2) {
-            Member heir = roster.heir(pairs[i]);
-            Duration ago = heir == null ? null : roster.givenToAnotherAgo(pairs[i], heir.number(), now);
-            if (pairs[i + 1] > 0
-                    && heir != null
-                    && ago != null
-                    && ago.compareTo(CHAIN_WITHIN) < 0
-                    && isSilent.test(heir)
-                    && crashesWithin(ago.plusSeconds(1), roster, now) >= 2) {
-                pairs[i + 1] = -pairs[i + 1];
-            }
-        }
-    }
-
-    private static long crashesWithin(Duration span, Roster roster, StoreTime now) {
-        return roster.departures().stream()
-                .filter(gone -> gone.crashed() && now.since(gone.at()).compareTo(span) <= 0)
-                .count();
     }
 
     /**

@@ -512,7 +512,13 @@ class BalancerTest {
         assertThat(fleet.roster.heirNumber(app.slot)).isEqualTo(2);
         Predicate<Member> onProbation = member -> member.state() == BoxState.PROBATION;
         int[] standbys = Standbys.changes(
-                fleet.roster, Fleets.fitness(fleet.roster), fleet.loads, onProbation, onProbation, Alarm.NONE);
+                fleet.roster,
+                Fleets.fitness(fleet.roster),
+                fleet.loads,
+                onProbation,
+                onProbation,
+                Alarm.NONE,
+                LateClaims.NONE);
         assertThat(fleet.roster.next(joining(List.of()).withStandbys(standbys)).standbyNumber(app.slot))
                 .as("the full box would keep it as its standby")
                 .isZero();

@@ -228,7 +228,8 @@ class PlacementByCostTest {
                 .next(Change.NONE.classing(inPool, IntStream.range(0, 60).toArray())));
         Predicate<Member> silent = member -> member.number() == 3;
 
-        int[] pairs = Standbys.changes(roster, Fitness.of(roster, silent), Loads.unknown(), silent, silent, Alarm.NONE);
+        int[] pairs = Standbys.changes(
+                roster, Fitness.of(roster, silent), Loads.unknown(), silent, silent, Alarm.NONE, LateClaims.NONE);
 
         assertThat(IntStream.range(0, pairs.length / 2).map(i -> pairs[2 * i + 1]))
                 .hasSize((int) load(roster, 3))
@@ -241,7 +242,8 @@ class PlacementByCostTest {
         Roster roster = Fleets.place(placed(3, 3).next(Change.NONE.classing(inPool, 0)));
         Predicate<Member> doubted = member -> member.number() == 3;
 
-        int[] pairs = Standbys.changes(roster, Fleets.fitness(roster), Loads.unknown(), doubted, doubted, Alarm.NONE);
+        int[] pairs = Standbys.changes(
+                roster, Fleets.fitness(roster), Loads.unknown(), doubted, doubted, Alarm.NONE, LateClaims.NONE);
 
         assertThat(roster.next(Change.NONE.withStandbys(pairs)).lacksStandby(0)).isTrue();
     }

@@ -60,7 +60,8 @@ class StandbysTest {
 
     private static Roster withSilent(Roster roster, Set<Integer> numbers) {
         Predicate<Member> silent = member -> numbers.contains(member.number());
-        int[] pairs = Standbys.changes(roster, Fitness.of(roster, silent), Loads.unknown(), silent, silent, Alarm.NONE);
+        int[] pairs = Standbys.changes(
+                roster, Fitness.of(roster, silent), Loads.unknown(), silent, silent, Alarm.NONE, LateClaims.NONE);
         return roster.next(joining(List.of()).withStandbys(pairs));
     }
 }

@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Event;
+import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.simulator.check.IncarnationHistory;
-import lamplighter.simulator.check.Violation;
 import lamplighter.simulator.fleet.Answer;
 import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.EdgeMachine;
@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Troubles that add up. The deadline checkers watch throughout, at their usual limits. */
 class StormsTest extends Incident {
@@ -79,7 +78,7 @@ class StormsTest extends Incident {
     void heirsThatDieInTurnDoNotEachCostALease() {
         open(12, 0, 1, lease(20));
 
-        killEightHeirsInTurn();
+        killHeirsInTurn(8);
     }
 
     /** There, each heir is sealed before its standby looks silent. */
@@ -87,17 +86,28 @@ class StormsTest extends Incident {
     void norOnTheUsualLeaseInABrownOut() {
         openInABrownOut(Settings.DEFAULT);
 
-        killEightHeirsInTurn();
+        killHeirsInTurn(8);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/heirs-die-in-turn-on-a-long-lease.md", withExceptions = Violation.class)
     void norOnALongOne() {
         // It depends on whether a standby looks silent before its heir is sealed.
         for (int draw = 0; draw < 20; draw++, seed++) {
             openInABrownOut(lease(20));
 
-            killEightHeirsInTurn();
+            killHeirsInTurn(8);
+        }
+    }
+
+    /** The wardens live, and renew the mark, so other boxes step in only because the seal is late. */
+    @Test
+    void norIfTheWardensCannotSealTheOwner() {
+        for (int draw = 0; draw < 20; draw++, seed++) {
+            openInABrownOut(lease(20));
+            String seal = "put " + Beat.key(owner().name());
+            wardens().forEach(warden -> warden.uplink().delayRequests(seal, FOR_GOOD, FOR_GOOD));
+
+            killHeirsInTurn(3);
         }
     }
 
@@ -108,12 +118,12 @@ class StormsTest extends Incident {
         runFor(10);
     }
 
-    private void killEightHeirsInTurn() {
+    private void killHeirsInTurn(int heirs) {
         BoxMachine dead = owner();
         IncarnationHistory life = lifeOf(dead);
         var heirsKilled = new AtomicInteger();
         for (BoxMachine box : allBut(dead)) {
-            box.process().trap(point -> point.startsWith("put apps/") && heirsKilled.get() < 8, () -> {
+            box.process().trap(point -> point.startsWith("put apps/") && heirsKilled.get() < heirs, () -> {
                 heirsKilled.incrementAndGet();
                 box.powerOff();
             });
@@ -122,7 +132,7 @@ class StormsTest extends Incident {
 
         runUntilShopLeaves(dead);
 
-        assertThat(heirsKilled).hasValue(8);
+        assertThat(heirsKilled).hasValue(heirs);
         assertThat(secondsSince(life.lastBeatAt())).isLessThan(60);
     }
 
