@@ -65,7 +65,11 @@ public enum KeeperFault implements Fault {
         if (head != null) {
             table.lose(key);
             new Changes(schedule).upsetOwnerOf(app.name());
-            schedule.later(schedule.faultLength(15, 40), () -> table.putBack(key, head));
+            schedule.later(schedule.faultLength(15, 40), () -> {
+                if (table.peek(key) == null) { // A late save may have made the key again, and must not be taken back.
+                    table.putBack(key, head);
+                }
+            });
         }
     }
 }

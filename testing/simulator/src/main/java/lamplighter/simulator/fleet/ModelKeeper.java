@@ -177,9 +177,9 @@ public final class ModelKeeper implements Keeper {
             });
         }
 
-        /** A wait that ends with no lease is no failed start, since an outage moves nothing. */
+        /** A wait that ends with no lease is no failed start, since an outage moves nothing. The agent's lease decides, of which the guard may hear late. */
         private void checkOpening() {
-            if (apps.servingLeft().isPositive()) {
+            if (apps.servingLeft().isPositive() || !apps.agent.wouldServe().isEmpty()) {
                 failOpening();
             } else if (isOpening && !hasEnded) {
                 apps.traffic.after(LATE_OPENING, this::checkOpening);
