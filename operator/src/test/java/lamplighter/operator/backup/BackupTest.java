@@ -357,7 +357,7 @@ class BackupTest {
         Binding blamed = binding(app.slot())
                 .next("blame")
                 .suspicion(new Suspicion(
-                        DeathChain.NONE, List.of(), null, new TreeMap<>(Map.of(app.id(), held)), new TreeMap<>()))
+                        DeathChain.NONE, List.of(), null, new TreeMap<>(Map.of(app.id(), held)), new TreeMap<>(), null))
                 .failedStarts(
                         Map.of(app.id(), new FailedStarts(SHOP, List.of("a"), new StoreTime(0), null, null, null)))
                 .finish();

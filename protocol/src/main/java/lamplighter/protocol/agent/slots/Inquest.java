@@ -67,6 +67,9 @@ final class Inquest {
 
     private final Map<AppId, LocalTick> retriedSince = new HashMap<>();
 
+    /** The names of apps that have started here while the slot's toll is high, until the binding has them. */
+    private final Map<AppId, String> unnamed = new HashMap<>();
+
     private boolean awaitsBeat;
     private boolean beatIsLost;
 
@@ -165,6 +168,7 @@ final class Inquest {
         }
         Suspicion known = stored();
         return known.chain().deaths().size() > 1
+                || known.hasHighToll()
                 || known.heldBack().containsKey(app)
                 || known.retried().containsKey(app);
     }
@@ -186,7 +190,16 @@ final class Inquest {
     }
 
     /** An app that is being retried is free once this box has outlived its start by as long as any chain of deaths allows. */
-    void isReady(AppId app) {
+    void isReady(AppRef ref) {
+        AppId app = ref.id();
+        Suspicion.HeldBack hold = stored().retried().get(app);
+        // A retrial settles a quick harm, either way.
+        if (stored().hasHighToll()
+                && endedAt(app) > 0
+                && (hold == null || hold.chain().endsSlowly())) {
+            unnamed.put(app, ref.name());
+            holding.proceed();
+        }
         if (stored().retried().containsKey(app)
                 && retriedSince.putIfAbsent(app, ownership.context().now()) == null) {
             ownership.context().after(DeathChain.LONGEST_GAP, holding::proceed);
@@ -258,7 +271,7 @@ final class Inquest {
     /** What the next write is to say. */
     Suspicion next() {
         Suspicion next = !holding.isOpen() && haveAllRunLonger()
-                ? reviewed().cleared()
+                ? reviewed().outlived()
                 : reviewed()
                         .with(
                                 !hasStartedAny() || !isOpen()
@@ -269,7 +282,8 @@ final class Inquest {
                     ? next.acquitting(run.getKey())
                     : next;
         }
-        return next.settled(ages, ownership.follower().roster(), now());
+        unnamed.keySet().removeIf(stored()::isOnItsLastChance);
+        return next.withSurvivors(unnamed).settled(ages, ownership.follower().roster(), now());
     }
 
     private boolean hasStartedAny() {

@@ -99,7 +99,7 @@ final class Trials {
     }
 
     void isReady(HeldApp app) {
-        app.tenure().inquest().isReady(app.app().id());
+        app.tenure().inquest().isReady(app.app());
         Suspect suspect = onTrial.get(app);
         if (suspect != null && suspect.runsFrom != null) {
             suspect.runsFrom = suspect.runsFrom.orEarlier(context.now());

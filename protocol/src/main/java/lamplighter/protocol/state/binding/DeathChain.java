@@ -54,6 +54,12 @@ public record DeathChain(@JsonValue List<Death> deaths) {
             return new Death(gone.box(), gone.incarnation(), gone.at(), gone.wentSilent(), false);
         }
 
+        /** Whether any box has joined since, as far as the roster remembers. */
+        boolean isMadeUpFor(Roster roster) {
+            Departure gone = roster.departure(incarnation);
+            return gone == null || roster.members().stream().anyMatch(member -> member.admitted() >= gone.epoch());
+        }
+
         private Death reviewed(Roster roster) {
             Member back = roster.named(box);
             return back != null && incarnation.equals(back.cutOff())
@@ -107,6 +113,16 @@ public record DeathChain(@JsonValue List<Death> deaths) {
                                 .since(deaths.get(deaths.size() - 2).at())
                                 .compareTo(deaths.getLast().silent() ? span.plus(lease) : span)
                         <= 0;
+    }
+
+    /** Whether its last two deaths are too far apart for any trial to have told their cause. Only a {@link Toll}'s can be. */
+    public boolean endsSlowly() {
+        return deaths.size() > 1
+                && deaths.getLast()
+                                .at()
+                                .since(deaths.get(deaths.size() - 2).at())
+                                .compareTo(LONGEST_GAP)
+                        > 0;
     }
 
     /** Whether no other box died about then. */

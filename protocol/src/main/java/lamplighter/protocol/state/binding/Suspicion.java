@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.Format4;
+import lamplighter.protocol.kernel.Format5;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * held back on weak evidence --after a while--> suspect
  * held back firmly --after a pause--> retried --it runs for five minutes--> free
  *                                     retried --its box dies--> held back firmly, for a longer pause
+ * any --the slot's {@link Toll} is too high--> held back firmly
  * </pre>
  *
  * Two deaths make no suspect of an app that only {@linkplain DeathChain#showsNoPatternIn travelled along}.
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param among if not empty, only these are suspects: they were on trial together when their box died
  * @param trial null until the present owner starts a suspect. It is stored before the start.
  * @param retried the apps that may run again, each with the hold that it returns to if its box dies
+ * @param toll null until an owner has died in format 5
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Suspicion(
@@ -47,10 +50,11 @@ public record Suspicion(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<AppId> among,
         @Nullable Trial trial,
         @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<AppId, HeldBack> heldBack,
-        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<AppId, HeldBack> retried) {
+        @Format4 @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<AppId, HeldBack> retried,
+        @Format5 @Nullable Toll toll) {
 
     public static final Suspicion NONE =
-            new Suspicion(DeathChain.NONE, List.of(), null, new TreeMap<>(), new TreeMap<>());
+            new Suspicion(DeathChain.NONE, List.of(), null, new TreeMap<>(), new TreeMap<>(), null);
 
     /** An app that was held back by coincidence is served again within the deadline for an orphan. */
     public static final Duration FIRST_HOLD = Duration.ofSeconds(45);
@@ -113,10 +117,8 @@ public record Suspicion(
             if (roster.format() < Format.V4 || now.since(since()).abs().compareTo(pause()) < 0) {
                 return false;
             }
-            Departure last = roster.departure(lastDeath().incarnation());
             return (relapse == null && roster.members().size() > 1)
-                    || last == null
-                    || roster.members().stream().anyMatch(member -> member.admitted() >= last.epoch());
+                    || lastDeath().isMadeUpFor(roster);
         }
 
         HeldBack relapsed(Departure gone) {
@@ -175,8 +177,27 @@ public record Suspicion(
                 new Departure(owner.number(), owner.box(), owner.incarnation(), 0, now, Departure.SILENT, true, null));
         DeathChain longer = chain.reviewed(roster).then(gone);
         return heldBack.containsKey(app)
+                || isOnItsLastChance(app)
                 || isOpen(roster, now)
                 || (longer.isBeyondChance(roster) && !longer.showsNoPatternIn(ages, roster));
+    }
+
+    public boolean hasHighToll() {
+        return toll != null && toll.isHigh();
+    }
+
+    /** Whether the toll names it, so that its box's death may hold it back. */
+    public boolean isOnItsLastChance(AppId app) {
+        return toll != null && toll.apps().containsKey(app);
+    }
+
+    /** Those apps, by id, ran at the last death and have started again. */
+    public Suspicion withSurvivors(Map<AppId, String> apps) {
+        return toll != null && toll.isHigh() ? withToll(toll.naming(apps)) : this;
+    }
+
+    private Suspicion withToll(Toll next) {
+        return new Suspicion(chain, among, trial, heldBack, retried, next);
     }
 
     public boolean concerns(AppId app) {
@@ -184,12 +205,17 @@ public record Suspicion(
     }
 
     /** With no suspects. Holds stay. */
-    public Suspicion cleared() {
-        return new Suspicion(DeathChain.NONE, List.of(), null, heldBack, retried);
+    private Suspicion cleared() {
+        return new Suspicion(DeathChain.NONE, List.of(), null, heldBack, retried, toll);
+    }
+
+    /** The suspects have outlived their last box's death on a living one, so the deaths so far say nothing. */
+    public Suspicion outlived() {
+        return new Suspicion(DeathChain.NONE, List.of(), null, heldBack, retried, null);
     }
 
     public Suspicion with(@Nullable Trial next) {
-        return new Suspicion(chain, among, next, heldBack, retried);
+        return new Suspicion(chain, among, next, heldBack, retried, toll);
     }
 
     /**
@@ -208,7 +234,7 @@ public record Suspicion(
             } else if (Math.min(age, held.age()) >= ALIKE_SECONDS && Math.abs(age - held.age()) <= ALIKE_SECONDS) {
                 next = next.holding(entry.getKey(), new HeldBack(held.app(), held.chain(), held.age(), true, null));
             } else if (now.since(held.since()).abs().compareTo(FIRST_HOLD) >= 0) {
-                next = new Suspicion(held.chain(), List.of(entry.getKey()), null, next.heldBack, next.retried)
+                next = new Suspicion(held.chain(), List.of(entry.getKey()), null, next.heldBack, next.retried, toll)
                         .holding(entry.getKey(), null);
             }
         }
@@ -227,21 +253,27 @@ public record Suspicion(
                 held.put(hold.getKey(), hold.getValue());
             }
         }
-        return new Suspicion(known, known.equals(chain) ? among : List.of(), trial, held, retried);
+        return new Suspicion(known, known.equals(chain) ? among : List.of(), trial, held, retried, toll);
     }
 
     /** @param why null to release the app */
     Suspicion holding(AppId app, @Nullable HeldBack why) {
-        return new Suspicion(chain, among, trial, with(heldBack, app, why), with(retried, app, null));
+        return new Suspicion(
+                chain,
+                among,
+                trial,
+                with(heldBack, app, why),
+                with(retried, app, null),
+                toll == null ? null : toll.without(app));
     }
 
     private Suspicion retrying(AppId app, HeldBack hold) {
-        return new Suspicion(chain, among, trial, with(heldBack, app, null), with(retried, app, hold));
+        return new Suspicion(chain, among, trial, with(heldBack, app, null), with(retried, app, hold), toll);
     }
 
     /** That app has passed its retrial, if it had one. */
     public Suspicion acquitting(AppId app) {
-        return new Suspicion(chain, among, trial, heldBack, with(retried, app, null));
+        return new Suspicion(chain, among, trial, heldBack, with(retried, app, null), toll);
     }
 
     private static SortedMap<AppId, HeldBack> with(
@@ -253,24 +285,43 @@ public record Suspicion(
 
     /** @param gone how the last owner left, or null if it released the slot */
     Suspicion claimed(@Nullable Departure gone, Roster roster, StoreTime now) {
+        Suspicion next = judged(gone, roster, now);
+        if (gone == null || !gone.crashed() || roster.format() < Format.V5) {
+            return next;
+        }
+        Toll before = requireNonNullElse(toll, Toll.NONE);
+        Toll after = before.then(gone, roster);
+        next = next.withToll(after);
+        if (after.condemns(before.apps().size(), roster)) {
+            for (Map.Entry<AppId, String> app : before.apps().entrySet()) {
+                if (!retried.containsKey(app.getKey())) {
+                    next = next.holding(app.getKey(), after.holdOf(app.getValue()));
+                }
+            }
+        }
+        return next;
+    }
+
+    private Suspicion judged(@Nullable Departure gone, Roster roster, StoreTime now) {
         // No hold ends here, since a claim may go by a roster that is not stored yet.
         DeathChain known = chain.reviewed(roster);
         if (!known.equals(chain)) {
-            return new Suspicion(known, List.of(), trial, heldBack, retried).claimed(gone, roster, now);
+            return new Suspicion(known, List.of(), trial, heldBack, retried, toll).judged(gone, roster, now);
         } else if (gone == null || !gone.crashed()) {
             return chain.isRecent(now) ? with(null) : cleared();
         } else if (!retried.isEmpty()) {
             // Nothing says whether they had started, since an app may kill its box before any write.
             AppId app = retried.firstKey();
-            return holding(app, retried.firstEntry().getValue().relapsed(gone)).claimed(gone, roster, now);
+            return holding(app, retried.firstEntry().getValue().relapsed(gone)).judged(gone, roster, now);
         }
         DeathChain longer = chain.then(gone);
         if (!longer.isBeyondChance(roster)) {
-            return new Suspicion(longer, List.of(), null, heldBack, retried);
+            return new Suspicion(longer, List.of(), null, heldBack, retried, toll);
         } else if (trial == null) {
             // If they were suspects already, the box died before any of them had started.
             boolean cleared = chain.boxes().size() > 1 && longer.deaths().size() > 1 && longer.standsAlone(roster);
-            return new Suspicion(cleared ? DeathChain.NONE.then(gone) : longer, List.of(), null, heldBack, retried);
+            return new Suspicion(
+                    cleared ? DeathChain.NONE.then(gone) : longer, List.of(), null, heldBack, retried, toll);
         }
         if (!trial.decisive() || chain.unexplained().size() < 2) {
             return new Suspicion(
@@ -278,7 +329,8 @@ public record Suspicion(
                     trial.apps().isEmpty() ? among : List.copyOf(trial.apps().keySet()),
                     null,
                     heldBack,
-                    retried);
+                    retried,
+                    toll);
         }
         // That explains the chain, so the slot's other apps are free.
         Map.Entry<AppId, String> app = trial.apps().firstEntry();

@@ -150,9 +150,6 @@ class HarmfulAppTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/N16-slow-harmful-app-is-never-held-back.md",
-            withExceptions = AssertionError.class)
     void norOneThatTakesLongerEachTime() {
         openFleet(8, 3, 1);
         harmsAfter = 12;
@@ -166,6 +163,55 @@ class HarmfulAppTest extends Incident {
         runFor(800);
 
         assertThat(lost).hasSizeLessThan(8);
+    }
+
+    /** Its retrial is passed before its harm is done, so the next one must wait for a box to join. */
+    @Test
+    void oneThatTakesSixMinutesCostsFourBoxesAndOneForItsRetrial() {
+        openFleet(8, 1, 1);
+        harmsAfter = 360;
+        harm(BoxMachine::powerOff);
+        runFor(1600);
+        assertThat(lost).hasSize(4);
+        onlyTheShopIsHeldBack();
+
+        runFor(2600);
+
+        assertThat(lost).hasSize(5);
+        onlyTheShopIsHeldBack();
+    }
+
+    @Test
+    void deathsThatAreFarApartAccuseNobodyWhileTheBoxesComeBack() {
+        openFleet(8, 1, 1);
+        harmsAfter = 360;
+        harm(box -> {
+            box.powerOff();
+            fleet.world().timeline().after(seconds(60), box::start);
+        });
+        runFor(2000);
+
+        assertThat(lost).hasSize(5);
+        nobodyWasAccused();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/N16-slow-harmful-app-is-never-held-back.md",
+            withExceptions = AssertionError.class)
+    void aSlowOneIsHeldBackThoughAnotherBoxDiesMeanwhile() {
+        openFleet(8, 1, 1);
+        harmsAfter = 360;
+        harm(BoxMachine::powerOff);
+        runFor(500);
+        allBut(owner()).stream()
+                .filter(BoxMachine::isPowered)
+                .findFirst()
+                .orElseThrow()
+                .powerOff();
+        runFor(1100);
+
+        assertThat(heldBack()).containsExactly(SHOP);
     }
 
     /** Two kills cost it no wait, however alike they are. The third cannot be told from harm, and costs it less than a minute. */

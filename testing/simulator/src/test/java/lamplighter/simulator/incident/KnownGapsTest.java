@@ -375,7 +375,6 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/N16-slow-harmful-app-is-never-held-back.md", withExceptions = Gap.class)
     void anAppThatTakesSixMinutesToBringEachBoxDownIsHeldBack() {
         settle(8, 1, 1, Settings.DEFAULT);
         for (int lost = 0; get() instanceof Answer.Served; lost++) {
