@@ -58,6 +58,13 @@ class HeirsTest extends Incident {
         BoxMachine first = owner();
         IncarnationHistory life = lifeOf(first);
         List<BoxMachine> killed = new ArrayList<>();
+        // A slot is soon opened to all, and then nobody more is named. So the first others to claim it die too.
+        for (BoxMachine box : allBut(first)) {
+            box.process().trap(point -> point.startsWith("put apps/") && killed.size() < 4, () -> {
+                box.powerOff();
+                killed.add(box);
+            });
+        }
         first.powerOff();
 
         runUntil(() -> {
