@@ -210,7 +210,7 @@ final class Incarnation {
     String settle() {
         return edgeSessions.standing().untried()
                 ? "the edges have yet to reach it"
-                : requireNonNull(rest).settle();
+                : requireNonNull(rest).settle(follower.roster().format());
     }
 
     void carryOn() {
@@ -244,7 +244,8 @@ final class Incarnation {
                 vouching.threeWitnessesAt(),
                 holdings.leftToOthers(),
                 holdings.formerSlots(),
-                requireNonNullElse(apps.usage().volumes(), VolumeUse.NONE).lost());
+                requireNonNullElse(apps.usage().volumes(), VolumeUse.NONE).lost(),
+                vouching.save());
     }
 
     /** In place of {@link #start}. */
@@ -253,7 +254,7 @@ final class Incarnation {
         apps.inheritLostWrites(requireNonNullElse(saved.lostWrites(), List.of()));
         follower.revisionClock().restore(saved.revisions());
         beatWriter.restore(saved.beats());
-        vouching.restore(saved.terms(), requireNonNullElse(saved.threeWitnessesAt(), LocalTick.LONG_AGO));
+        vouching.restore(saved.terms(), requireNonNullElse(saved.threeWitnessesAt(), LocalTick.LONG_AGO), saved.term());
         lease.restore(saved.lease());
         var fitness = requireNonNullElse(saved.condition(), Condition.Saved.from(member.state(), context.now()));
         condition.restore(fitness);

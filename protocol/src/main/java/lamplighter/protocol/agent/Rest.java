@@ -7,11 +7,12 @@ import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.lease.Vouching;
 import lamplighter.protocol.agent.slots.Holdings;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings an incarnation to a moment at which another agent can carry it on from a few facts: it depends on no witness, no slot
+ * Brings an incarnation to a moment at which another agent can carry it on from a few facts: it depends on one term of witnesses at most, no slot
  * is changing hands, and every write that it has sent is settled. Only that last wait holds anything up.
  */
 final class Rest {
@@ -21,18 +22,19 @@ final class Rest {
     /** The box will stand still for up to half of what its lease has left. */
     private static final Duration LEAST_LEASE = Duration.ofSeconds(1);
 
-    private static final Duration LONGEST_STAND_DOWN = Duration.ofSeconds(6);
+    private static final Duration LONGEST_TRY = Duration.ofSeconds(6);
 
     /** Time enough to name witnesses again. */
-    private static final Duration BETWEEN_STAND_DOWNS = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
 
     private final Context context;
     private final Lease lease;
     private final BeatWriter beats;
     private final Vouching vouching;
     private final Holdings holdings;
+    private boolean passesTerm;
     private @Nullable LocalTick began;
-    private @Nullable LocalTick stoodDownAt;
+    private @Nullable LocalTick preparedAt;
     private LocalTick nextTry = LocalTick.LONG_AGO;
     private @Nullable CompletableFuture<Void> pagesChecked;
     private LocalTick holdBegan = LocalTick.LONG_AGO;
@@ -45,13 +47,17 @@ final class Rest {
         this.holdings = holdings;
     }
 
-    /** Takes the next step. Returns what it still waits for, or null. */
+    /**
+     * Takes the next step. Returns what it still waits for, or null.
+     *
+     * @param format the cluster's. Before format 5, the next agent may be of a release that would ignore a term.
+     */
     @Nullable
-    String settle() {
+    String settle(int format) {
         if (pagesChecked == null) {
             pagesChecked = holdings.writeBackLostPages(); // The next agent starts with no copies.
         }
-        reviewWitnesses();
+        reviewWitnesses(format);
         String busy = busy();
         if (busy == null && context.elapsed(holdBegan, LONGEST_HOLD.multipliedBy(2))) {
             holdBegan = context.now();
@@ -64,11 +70,11 @@ final class Rest {
         return holds && holdings.isAtRest() && beats.isAtRest() ? null : "the bucket has not answered its writes";
     }
 
-    /** Without them a box cannot ride out an outage, so it gives them up only when rest is near, and not for long. */
-    private void reviewWitnesses() {
-        if (stoodDownAt != null && vouching.isOn() && context.elapsed(stoodDownAt, LONGEST_STAND_DOWN)) {
-            nextTry = context.now().plus(BETWEEN_STAND_DOWNS);
-            stoodDownAt = null;
+    /** A longer lease, or no witnesses, would make its death known later. So it does that only when rest is near, and not for long. */
+    private void reviewWitnesses(int format) {
+        if (preparedAt != null && vouching.isOn() && context.elapsed(preparedAt, LONGEST_TRY)) {
+            nextTry = context.now().plus(BETWEEN_TRIES);
+            preparedAt = null;
             began = null;
         }
         boolean isNear = (holdings.isSteady() && arePagesChecked()) || !vouching.isOn();
@@ -77,17 +83,18 @@ final class Rest {
             beats.beatSoon();
         }
         // Only just after a beat has landed, or an outage may have begun already.
-        if (began != null && stoodDownAt == null && began.isBefore(beats.lastLanded())) {
-            stoodDownAt = context.now();
+        if (began != null && preparedAt == null && began.isBefore(beats.lastLanded())) {
+            preparedAt = context.now();
+            passesTerm = format >= Format.V5 && vouching.hasSoundTerm();
         }
-        vouching.standDown(stoodDownAt != null);
+        vouching.prepareHandOver(preparedAt != null, passesTerm);
     }
 
     void end() {
         pagesChecked = null;
-        stoodDownAt = null;
+        preparedAt = null;
         nextTry = LocalTick.LONG_AGO;
-        vouching.standDown(false);
+        vouching.prepareHandOver(false, false);
         holdings.holdWrites(false);
         began = null;
         holdBegan = LocalTick.LONG_AGO;
@@ -99,7 +106,7 @@ final class Rest {
         } else if (!arePagesChecked() && lease.runsOnBeats()) {
             return "the bucket has not shown that it holds its apps' state";
         } else if (!lease.runsOnBeats()
-                || !vouching.hasStoodDown()
+                || !vouching.isReadyToHandOver()
                 || lease.until().isBefore(context.now().plus(LEAST_LEASE))) {
             return "its beats are not landing";
         }
