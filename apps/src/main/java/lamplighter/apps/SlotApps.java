@@ -189,6 +189,11 @@ final class SlotApps {
         return new AppUpgrade(usage.app, box);
     }
 
+    /** A copy, since an app that is told to end may be forgotten from within that call. */
+    private List<AppUsage> eachApp() {
+        return List.copyOf(apps.values());
+    }
+
     private AppUsage usageOf(AppTenure app) {
         return apps.computeIfAbsent(app, _ -> new AppUsage(new App(box, app, this::review), scheduler));
     }
@@ -215,10 +220,12 @@ final class SlotApps {
                 .anyMatch(app -> app.wants.has(Want.FAILOVER) && app.isWanted() && app.trouble() == null);
     }
 
+    /** Those that another box should be ready for. One whose save is late serves again as soon as that lands. */
     Stream<AwakeApp> awake() {
         return apps.entrySet().stream()
                 .flatMap(app -> app.getValue().app.phase() instanceof Phase.Awake phase
-                                && app.getValue().app.trouble() == null
+                                && (app.getValue().app.trouble() == null
+                                        || app.getValue().app.volume.isStuck())
                         ? Stream.of(new AwakeApp(
                                 app.getKey().app(),
                                 phase.run().definition(),
@@ -521,7 +528,7 @@ final class SlotApps {
         leave();
         leaving = true;
         cutOverdue(handover != null ? handover : newWait(_ -> true, true, timeouts.drain()), _ -> true, () -> {});
-        apps.values().stream().filter(usage -> usage.requests.isEmpty()).forEach(usage -> usage.app.stop());
+        eachApp().stream().filter(usage -> usage.requests.isEmpty()).forEach(usage -> usage.app.stop());
         review();
         return vacated;
     }
@@ -572,14 +579,14 @@ final class SlotApps {
         // They end as in the box's death, so that an edge may give a read to the next owner.
         requests(_ -> true).forEach(AppRequest::cutOff);
         leaving = true;
-        apps.values().forEach(usage -> usage.app.kill());
+        eachApp().forEach(usage -> usage.app.kill());
         review();
         return vacated;
     }
 
     /** Requests that no app has seen go back to their edges, which hold them for this box or the next. */
     void setLapsed(boolean lapsed) {
-        apps.values().forEach(usage -> usage.app.setLapsed(lapsed));
+        eachApp().forEach(usage -> usage.app.setLapsed(lapsed));
         if (lapsed) {
             turnAwayUnseen(_ -> true, Refusal.LEASE_LAPSED);
             inFlight(_ -> true).stream().filter(AppRequest::isReopenedByClient).forEach(AppRequest::failForLapse);
@@ -625,7 +632,7 @@ final class SlotApps {
     }
 
     private void leave() {
-        apps.values().forEach(usage -> usage.app.leave());
+        eachApp().forEach(usage -> usage.app.leave());
         slowAppsTick.cancel();
         stoppedFirst.clear();
         waits.forEach(QuietMoment::cancel);
@@ -696,7 +703,7 @@ final class SlotApps {
         usesVolumes = apps.values().stream().anyMatch(usage -> usage.app.isAwake() && usage.app.volume.isLoaded());
         apps.values().forEach(usage -> box.noteStopTimeout(stopTimeoutOf(usage.app)));
         if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
-            List.copyOf(apps.values()).forEach(usage -> usage.app.volume.release());
+            eachApp().forEach(usage -> usage.app.volume.release());
             vacated.complete(null);
         }
         forgetLateApps();

@@ -97,6 +97,35 @@ class LastSaveTest {
     }
 
     @Test
+    void aBoxThatMustStopMeanwhileEndsThatWaitAndItsOtherApps() {
+        wake(shop);
+        TestApp other = box.app("other");
+        other.definition = definition(1);
+        wake(other);
+        cannotSave();
+        box.apps.evict(shop, () -> {});
+        box.pass(15);
+        var stopped = new CompletableFuture<Void>();
+
+        box.apps.killAll(() -> stopped.complete(null));
+        box.pass(1);
+
+        assertThat(stopped).isDone();
+        assertThat(box.awake()).isEmpty();
+    }
+
+    @Test
+    void aRunningAppWhoseSaveIsLateIsStillOneThatItsTakerMustPrepare() {
+        wake(shop);
+        cannotSave();
+        var _ = shop.get("/", ofMillis(10));
+        box.pass(15);
+
+        assertThat(box.troubles()).singleElement().asString().contains("its volume has not been saved");
+        assertThat(box.apps.awake()).hasSize(1);
+    }
+
+    @Test
     void aDeletionDoesNotWaitForASaveThatCannotLand() {
         wake(shop);
         cannotSave();
