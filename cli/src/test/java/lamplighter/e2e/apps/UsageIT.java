@@ -50,7 +50,6 @@ class UsageIT {
     private Path dir;
 
     private Cluster cluster;
-    private String hostname = APP;
 
     @BeforeEach
     void start() throws IOException {
@@ -201,9 +200,6 @@ class UsageIT {
 
         var _ = a.terminate();
         b.powerOff();
-        // The same app would be held back if both deaths counted against it.
-        hostname = "other.test";
-        cluster.ok("hosts", "add", hostname);
         Daemon again = box("b");
         again.awaitAdminPort();
         await().atMost(Cluster.PATIENCE).until(() -> again.metric("lamplighter_slots_held") > 0);
@@ -220,7 +216,7 @@ class UsageIT {
     /** Only a refusal is tried again, since no app has seen that. */
     private void visit(Daemon edge, String method, String path, int bytes, int status) {
         var request = HttpRequest.newBuilder(URI.create("http://" + edge.listen() + path))
-                .header("Host", hostname)
+                .header("Host", APP)
                 .method(method, HttpRequest.BodyPublishers.ofString("x".repeat(bytes)))
                 .build();
         HttpResponse<String> reply = await().pollDelay(Duration.ZERO)
