@@ -119,16 +119,19 @@ class StormOfSavesTest extends Incident {
         fleet.keepVolumes();
         fleet.open();
         runFor(20);
+        var sets = new ArrayList<Command>();
         for (int app = 0; app < apps; app++) {
             Command set = fleet.operator()
                     .change(new DefinitionCommand(
                             DefinitionCommand.Verb.SET,
                             SimulatedFleet.hostname(app),
                             Map.of("volume", "/data", RunFiles.WRITES, "always")));
+            sets.add(set);
             if (app % 10 == 9) {
                 complete(set);
             }
         }
+        sets.forEach(this::complete); // An app that woke before its set had ended would run with no volume.
         var _ = new Traffic(fleet, apps, writesPerSecond, 0, 0, (request, answer) -> {
             if (answer instanceof Answer.Served) {
                 answered.add(request.hostname());
