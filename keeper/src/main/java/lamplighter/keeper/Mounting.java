@@ -95,6 +95,8 @@ final class Mounting implements Backing {
         waits.stop();
         if (session != null) {
             session.close();
+        } else {
+            Staging.discard(tree);
         }
     }
 

@@ -16,9 +16,11 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import lamplighter.keeper.fuse.Ids;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.protocol.state.app.FolderPaths;
@@ -34,12 +36,13 @@ import lamplighter.volume.tree.Tree;
  * Gives a volume the folders that it lacks, each with what the image has there. A folder lies at its path in the container, so one may be
  * inside another.
  *
- * <p>A head may be cut between any two steps, and the box may then die. So a file gets its name only once it is whole, and a folder is a
- * placeholder until all of it is there. Only placeholders are filled, which finishes a copy that was cut short, and never brings back what
- * the app has deleted.
+ * <p>It may be refused, or its box may die, between any two steps, and the next image may be another. So the folders get all of the copy
+ * in the last step, or nothing. A folder is a placeholder until then, as is one that only leads to another. Only placeholders are filled,
+ * which never brings back what the app has deleted.
  */
 final class Seeding {
     private static final Path NO_FOLDER = Path.of("/dev/null");
+    private static final Set<Integer> COPIED = Set.of(Inode.REGULAR, Inode.SYMLINK, Inode.FIFO, Inode.SOCKET);
 
     private interface Step {
         void run() throws IOException, Refusal;
@@ -75,11 +78,18 @@ final class Seeding {
     private final Ids ids;
     private final Deque<Step> steps = new ArrayDeque<>();
     private final Map<Object, Inode> hardLinks = new HashMap<>();
+    private final Staging staging;
+
+    /** The placeholders that are being filled, and the attributes that each gets at the end. */
+    private final Map<Folder, Attributes> filled = new LinkedHashMap<>();
 
     Seeding(Tree tree, List<ToKeeper.Folder> folders, Owner user, Ids ids) {
         this.ids = ids;
         this.tree = tree;
+        staging = new Staging(tree);
+        steps.add(() -> Staging.discard(tree));
         folders.forEach(folder -> steps.add(() -> begin(folder, user)));
+        steps.add(this::finish);
     }
 
     /**
@@ -115,32 +125,36 @@ final class Seeding {
         if (wanted.source() != null) {
             fill(folder, Path.of(wanted.source()));
         } else if (folder.isPlaceholder()) {
-            tree.set(folder, new Attributes(null, user.uid(), user.gid(), null, null, null));
-            tree.setPlaceholder(folder, false);
+            filled.putIfAbsent(folder, new Attributes(null, user.uid(), user.gid(), null, null, null));
+        }
+    }
+
+    private void finish() throws Refusal {
+        staging.publish();
+        for (var folder : filled.entrySet()) {
+            tree.set(folder.getKey(), folder.getValue());
+            tree.setPlaceholder(folder.getKey(), false);
         }
     }
 
     private Inode childOrPlaceholder(Folder folder, String name) throws Refusal {
-        Inode child = folder.child(name);
+        Inode child = staging.child(folder, name);
         if (child == null) {
-            child = tree.create(folder, name, Inode.FOLDER | 0755, Owner.ROOT);
+            child = staging.makeFolder(folder, name);
             tree.setPlaceholder((Folder) child, true);
         }
         return child;
     }
 
     private void fill(Folder folder, Path source) throws IOException {
-        if (!folder.isPlaceholder()) {
+        if (!folder.isPlaceholder() || filled.containsKey(folder)) {
             return;
         }
         Stat stat = Stat.of(source, ids);
         if (stat.type() != Inode.FOLDER) {
             throw new IOException(source + " is not a folder");
         }
-        steps.push(() -> {
-            tree.set(folder, stat.attributes());
-            tree.setPlaceholder(folder, false);
-        });
+        filled.put(folder, stat.attributes());
         try (var children = Files.list(source)) {
             children.sorted().toList().reversed().forEach(child -> steps.push(() -> copy(child, folder)));
         }
@@ -153,20 +167,22 @@ final class Seeding {
             if (childOrPlaceholder(folder, name) instanceof Folder child) {
                 fill(child, source);
             }
-        } else if (folder.child(name) != null) {
-            return;
-        } else if (hardLinks.containsKey(stat.key())) {
+        } else if (staging.child(folder, name) == null && COPIED.contains(stat.type())) {
+            Staging.Place place = staging.placeFor(folder, name);
+            copyFile(source, stat, place.folder(), place.name());
+        }
+    }
+
+    private void copyFile(Path source, Stat stat, Folder folder, String name) throws IOException, Refusal {
+        if (hardLinks.containsKey(stat.key())) {
             tree.link(folder, name, hardLinks.get(stat.key()));
         } else if (stat.type() == Inode.REGULAR) {
-            RegularFile file = tree.createNameless(folder, stat.mode(), stat.owner());
-            steps.push(() -> {
-                tree.link(folder, name, file);
-                made(file, stat);
-            });
+            var file = (RegularFile) tree.create(folder, name, stat.mode(), stat.owner());
+            steps.push(() -> made(file, stat));
             steps.push(() -> copyBytes(source, file, 0, stat.size()));
         } else if (stat.type() == Inode.SYMLINK) {
             made(tree.symlink(folder, name, text(Files.readSymbolicLink(source)), stat.owner()), stat);
-        } else if (stat.type() == Inode.FIFO || stat.type() == Inode.SOCKET) {
+        } else {
             made(tree.create(folder, name, stat.mode(), stat.owner()), stat);
         }
     }

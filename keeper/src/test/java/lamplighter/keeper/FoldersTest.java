@@ -97,6 +97,24 @@ class FoldersTest extends WithMachine {
         again.mount().run("diff -r . " + image);
     }
 
+    @Test
+    void anImageThatDidNotFitLeavesNothingToTheNext() throws IOException, InterruptedException {
+        Path image = image("""
+                mkdir -p large/conf mended/conf; echo broken >large/conf/app; echo mended >mended/conf/app
+                for name in large/x large/y large/z mended/db; do head -c 1000000 /dev/urandom >$name; done
+                """);
+        TestVolume volume = machine.open("shop");
+        volume.quota = new Quota(2_500_000, 100);
+        volume.folders = List.of(new ToKeeper.Folder("/data", image + "/large"));
+        volume.askToMount();
+        volume.next(FromKeeper.NotMounted.class);
+
+        volume.folders = List.of(new ToKeeper.Folder("/data", image + "/mended"));
+
+        assertThat(volume.mount().run("diff -r . " + image + "/mended; ls -A .."))
+                .isEqualTo("data");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/data/link", "/data/link/etc", "/data/file", "/data/../x", "data", "/", "/data//x"})
     void aFolderThatWouldLeadElsewhereIsRefused(String path) {

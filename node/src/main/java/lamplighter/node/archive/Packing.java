@@ -87,6 +87,7 @@ public final class Packing {
                 }
                 var entries = new ArrayList<Entry>();
                 entries.addAll(folder.oldestFirst());
+                entries.removeIf(entry -> path.isEmpty() && entry.name().equals(Tree.STAGING));
                 entries.sort(Comparator.comparing(Entry::name).reversed());
                 entries.forEach(entry -> waiting.push(new Named(path + entry.name(), entry.inode())));
             } else if ((next.inode().mode() & Inode.TYPE) != Inode.SOCKET) {

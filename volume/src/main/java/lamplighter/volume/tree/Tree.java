@@ -22,6 +22,9 @@ public final class Tree {
     public static final int ROOT = 1;
     public static final int LONGEST_NAME = 255;
 
+    /** The root's folder for an unfinished copy of an image's files. Its name is not UTF-8, so it can be no folder of an app's. */
+    public static final String STAGING = "\377staging";
+
     final Table<Inode> inodes = new Table<>(ROOT);
     final Usage usage = new Usage();
     final Contents contents = new Contents(this);
