@@ -528,11 +528,14 @@ final class App {
     void endWorkingTrial() {
         if (phase instanceof Phase.Working(WatchedRun run) && run.isOnTrial()) {
             run.stop();
-            ((Phase.Stopping) phase)
-                    .whenGone()
-                    .add(() -> outcomes.failTrial(
-                            DeployFailure.ofBox("a later command ended its job" + volume.checkpoint.whatStays())));
+            whenGone(() -> outcomes.failTrial(
+                    DeployFailure.ofBox("a later command ended its job" + volume.checkpoint.whatStays())));
         }
+    }
+
+    /** Only while it is stopping. */
+    private void whenGone(Runnable then) {
+        ((Phase.Stopping) phase).whenGone().add(then);
     }
 
     /** Stops, and forgets its failures. Done once the run that it had is gone. */
@@ -548,7 +551,7 @@ final class App {
             wants.setMadeWay(!isEnding());
             wantIfAlwaysOn();
             stop();
-            ((Phase.Stopping) phase).whenGone().add(afresh);
+            whenGone(afresh);
         } else {
             afresh.run();
         }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import lamplighter.node.ProtocolThread;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.link.OutputLine;
@@ -69,9 +68,10 @@ class OutputLinkTest {
 
     @Test
     void theCopyForTheNextGuardHasEveryPageAndTheLastWords() {
-        List<OutputLine> lines = Stream.of(Kind.STDOUT, Kind.STDERR, Kind.END)
-                .map(kind -> new OutputLine(kind, 0, 7, 10 + kind.ordinal(), 1, "text"))
-                .toList();
+        List<OutputLine> lines = List.of(
+                new OutputLine(Kind.STDOUT, 0, 7, 10, 1, "first"),
+                new OutputLine(Kind.STDERR, 0, 7, 11, 1, "last words"),
+                new OutputLine(Kind.END, 0, 7, 12, 1, "it ended"));
         var pages = new ArrayDeque<>(List.of(
                 new OutputPage(lines.subList(0, 1), false, true, true, null),
                 new OutputPage(lines.subList(1, 2), true, false, false, null),
@@ -79,11 +79,11 @@ class OutputLinkTest {
         link.runs(id(1), 3, 7);
         link.left(_ -> true);
 
-        List<ToGuard> copies = CompletableFuture.supplyAsync(
-                        () -> link.copyFrom(order -> link.received(
+        List<ToGuard> copies = CompletableFuture.completedFuture(link)
+                .thenComposeAsync(
+                        _ -> link.copyFrom(order -> link.received(
                                 new ToAgent.Output(((ToGuard.ReadOutput) order).question(), pages.remove()))),
                         thread)
-                .join()
                 .join();
 
         assertThat(copies).containsExactly(new ToGuard.InheritOutput(id(1), lines, true));
