@@ -212,7 +212,7 @@ class PreparedTakersTest extends ImageIncident {
         runFor(isAway ? 200 : 0);
         runUntil(() ->
                 history.catalog().apps().stream().map(AppRow::slot).distinct().count() == 6);
-        runFor(10);
+        runFor(60);
 
         assertThat(failures).isEmpty();
         assertThat(longestWait)
