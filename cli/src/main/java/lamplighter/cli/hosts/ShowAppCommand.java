@@ -30,7 +30,7 @@ final class ShowAppCommand extends AppCommand {
     protected int run() {
         AppReport report = await(context -> AppReport.ofApp(context, app));
         List<String> hostnames = report.hosts().stream().map(HostRow::name).toList();
-        Optional<VolumeReport> volume = await(context -> VolumeReport.of(context, report.versions()));
+        Optional<VolumeReport> volume = await(context -> VolumeReport.of(context, report));
         ObjectNode json = VolumeJson.addTo(AppJson.app(report), volume);
         byte[] state = report.state().bytes();
 

@@ -55,7 +55,7 @@ final class AppCalls {
             if (report.app().isGone()) {
                 throw new OperatorException(OperatorException.Kind.NOT_FOUND, "app " + app + " was deleted");
             }
-            return VolumeReport.of(operator.context(), report.versions())
+            return VolumeReport.of(operator.context(), report)
                     .thenApply(volume -> VolumeJson.addTo(AppJson.app(report), volume));
         });
     }

@@ -3,11 +3,13 @@ package lamplighter.operator.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -21,6 +23,8 @@ import lamplighter.operator.OperatorException;
 import lamplighter.operator.Progress;
 import lamplighter.operator.Session;
 import lamplighter.operator.Slots;
+import lamplighter.operator.StatedMarks;
+import lamplighter.operator.StoredVolumes;
 import lamplighter.operator.recovery.RiderCheck;
 import lamplighter.operator.recovery.SlotApps;
 import lamplighter.operator.recovery.SlotContents;
@@ -29,6 +33,7 @@ import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
 import lamplighter.protocol.state.binding.SavedState;
@@ -66,6 +71,7 @@ public final class Backup {
     /** For each slot, how far boxes had seen its binding come before any was read. */
     private final Map<Integer, Long> reached = new HashMap<>();
 
+    private final StatedMarks marks = new StatedMarks();
     private final SortedSet<Integer> wentBack = new TreeSet<>();
     private long highest;
 
@@ -181,10 +187,12 @@ public final class Backup {
                         first.members(),
                         member -> new Beats(session)
                                 .read(member.box())
-                                .thenAccept(stored -> stored.map(
-                                                found -> found.beat().sequences())
-                                        .ifPresent(said -> said.under(first.floor(), first.slots())
-                                                .forEach(this::noteReached))))
+                                .thenAccept(stored -> stored.ifPresent(found -> {
+                                    marks.note(found.beat(), first.floor());
+                                    Optional.ofNullable(found.beat().sequences())
+                                            .ifPresent(said -> said.under(first.floor(), first.slots())
+                                                    .forEach(this::noteReached));
+                                })))
                 .thenCompose(_ -> session.roster())
                 .thenAccept(roster -> IntStream.range(0, roster.slots())
                         .forEach(slot -> noteReached(slot, roster.sequenceReached(slot))));
@@ -230,11 +238,26 @@ public final class Backup {
                 });
     }
 
-    /** No deploy or job outlives a restore, and an app that was never defined has lost no definition. */
-    private static SavedState asKept(AppRow app, SavedState state) {
+    /** No deploy or job outlives a restore. */
+    private SavedState asKept(AppRow app, SavedState state) {
         Versions versions = state.versions().endDeploy(Versions.Ending.INTERRUPTED, "the fleet was restored");
-        boolean hasNone = !state.isDefined() || (versions.status() == Versions.Status.LOST && !app.defined());
-        return (hasNone ? state.alone() : state.alone().with(versions)).named(app.name());
+        return marks.addTo((state.isDefined() ? state.alone().with(versions) : state.alone()).named(app.name()));
+    }
+
+    /** An app that was never defined has lost no definition with its record, but may have had a volume from its box's image. */
+    private CompletableFuture<SavedState> withoutNeedlessLoss(AppRow app, SavedState state) {
+        return app.defined() || state.versions().status() != Versions.Status.LOST
+                ? completedFuture(state)
+                : StoredVolumes.list(
+                                session.context(),
+                                session.rosters().roster().settings().volumeBuckets(),
+                                AppVolume.idPrefix(app.id()))
+                        .thenApply(found -> state.with(Versions.NONE.withVolume(found.stream()
+                                .filter(one -> one.savedAt() != null)
+                                .max(Comparator.comparingLong(
+                                        one -> requireNonNull(one.savedAt()).epochMillis()))
+                                .map(StoredVolumes.Listed::volume)
+                                .orElse(null))));
     }
 
     private CompletableFuture<Void> copy(SlotApps slot, long catalog) {
@@ -246,6 +269,7 @@ public final class Backup {
                                 .toList(),
                         1,
                         app -> follow(app, catalog, contents.binding(), contents.stateOf(app.id()))
+                                .thenCompose(state -> withoutNeedlessLoss(app, state))
                                 .thenAccept(state -> {
                                     if (app.defined() && state.isNone()) {
                                         wereDeleted.add(app.id());

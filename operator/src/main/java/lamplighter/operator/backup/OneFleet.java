@@ -3,12 +3,14 @@ package lamplighter.operator.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.Fanout;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.beat.Beat;
@@ -19,6 +21,7 @@ import lamplighter.protocol.state.move.Buckets;
 import lamplighter.protocol.state.roster.RosterFollower;
 import lamplighter.protocol.state.roster.RosterHead;
 import lamplighter.protocol.state.roster.Testimony;
+import lamplighter.volume.VolumeStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,8 @@ final class OneFleet {
     /** Whether the check has had only the operator's word for the backup's fleet. */
     private boolean isSourceLost;
 
+    private boolean areVolumeBucketsLost;
+
     OneFleet(Manifest.Fleet backup, BucketAddress target, Buckets buckets, Purpose purpose) {
         this.backup = backup;
         this.target = target;
@@ -72,6 +77,7 @@ final class OneFleet {
             return !isRehearsal();
         }
         return origin.sharesItsStoreWith(target)
+                && !areVolumeBucketsLost
                 && (isInPlace
                         || (isSourceLost
                                 && backup.choices().settings().volumeBuckets().stream()
@@ -82,7 +88,32 @@ final class OneFleet {
     CompletableFuture<Void> check(Context context) {
         return Session.once(context, this::findRival)
                 .thenCompose(_ -> stopRival(context, false))
-                .thenRun(() -> isSourceLost = rival == null);
+                .thenRun(() -> isSourceLost = rival == null)
+                .thenCompose(_ -> Fanout.each(
+                        inheritsVolumeBuckets() ? backup.choices().settings().volumeBuckets() : List.<String>of(),
+                        1,
+                        bucket -> tryVolumeBucket(context, bucket)));
+    }
+
+    /** It may have been lost with the fleet's own, and the backup has every volume. */
+    private CompletableFuture<?> tryVolumeBucket(Context context, String bucket) {
+        return Session.once(
+                        context,
+                        session -> session.within(
+                                PATIENCE,
+                                "it does not answer",
+                                () -> hasAny(VolumeStore.inBucket(session.context(), bucket), AppVolume.KEYS)))
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.cause(failure) instanceof OperatorException why)) {
+                        return CompletableFuture.failedFuture(failure);
+                    } else if (isInPlace) {
+                        throw refusal(
+                                "the fleet's volume bucket %s cannot be used (%s). Make it again, or restore into a new bucket"
+                                        .formatted(bucket, why.getMessage()));
+                    }
+                    areVolumeBucketsLost = true;
+                    return completedFuture(false);
+                });
     }
 
     /** Comes after every other refusal, since it halts the backup's fleet. By then every box that reaches this bucket has shown itself. */

@@ -178,13 +178,12 @@ public final class LostApps {
     }
 
     private CompletableFuture<Boolean> giveDefinitions(AppRow app, long readAt, SavedState given) {
-        if (!app.defined() && !given.isDefined()) {
-            return giveDefinitions(app, readAt, given, Versions.NONE);
-        }
-        // The record of its volume was lost with them, but the volume was not.
+        // The record of its volume was lost with them, but the volume was not. Its box's image gives even an app with
+        // none a volume.
         Roster roster = session.rosters().roster();
-        Versions versions =
-                FreshTags.give(given.isDefined() ? given.versions() : Versions.AWAITED, roster.format(), session);
+        Versions versions = app.defined() || given.isDefined()
+                ? FreshTags.give(given.isDefined() ? given.versions() : Versions.AWAITED, roster.format(), session)
+                : Versions.NONE;
         AppVolume recorded = versions.volume();
         // A volume in a bucket that is not this cluster's is another fleet's.
         AppVolume usable = recorded != null

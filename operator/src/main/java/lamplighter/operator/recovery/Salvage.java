@@ -90,6 +90,10 @@ final class Salvage {
 
     private final Map<Integer, Map<AppId, SavedState>> changes = new HashMap<>();
     private final Map<Integer, Map<AppRef, Versions>> definitions = new HashMap<>();
+
+    /** With their slots. They have lost no definition, but may have lost the record of a volume. */
+    private final Map<AppId, Integer> undefinedWithNoRecord = new HashMap<>();
+
     private final List<String> revived = new ArrayList<>();
     private final List<String> setBack = new ArrayList<>();
 
@@ -111,6 +115,13 @@ final class Salvage {
                 .thenCompose(_ -> {
                     List.copyOf(rows.apps()).forEach(this::settle);
                     copies.forEach(this::settleUnlisted);
+                    return UnrecordedVolumes.takeBack(session, undefinedWithNoRecord.keySet());
+                })
+                .thenCompose(volumes -> {
+                    volumes.forEach((id, volume) -> {
+                        AppRow app = requireNonNull(rows.app(id));
+                        redefine(requireNonNull(undefinedWithNoRecord.get(id)), app, Versions.NONE.withVolume(volume));
+                    });
                     return rebuild.losses().add(losses());
                 })
                 // A missing binding is made last. Should a stalled move drop its other copy meanwhile, that loss still
@@ -288,15 +299,20 @@ final class Salvage {
             change(chosen.slot(), app.id(), SavedState.lostBy(app.name()));
         }
         if (lostDefinitions || chosen.definitions() == Definitions.LOST) {
-            definitions
-                    .computeIfAbsent(chosen.slot(), _ -> new HashMap<>())
-                    .put(app.ref(), lostDefinitions ? Versions.LOST : Versions.NONE);
+            redefine(chosen.slot(), app, lostDefinitions ? Versions.LOST : Versions.NONE);
+        }
+        if (!hasDefinitions && !lostDefinitions && (chosen.isLost() || chosen.definitions() == Definitions.LOST)) {
+            undefinedWithNoRecord.put(app.id(), chosen.slot());
         }
         if (chosen.isLost() || lostDefinitions) {
             rebuild.noteLost(app.name(), chosen.slot());
         } else if (chosen.definitions() == Definitions.AWAITED) {
             rebuild.noteRefused(chosen.slot());
         }
+    }
+
+    private void redefine(int slot, AppRow app, Versions versions) {
+        definitions.computeIfAbsent(slot, _ -> new HashMap<>()).put(app.ref(), versions);
     }
 
     private void change(int slot, AppId app, SavedState state) {

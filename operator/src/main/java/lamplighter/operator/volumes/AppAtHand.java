@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import lamplighter.operator.Meanwhile;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
+import lamplighter.operator.StatedMarks;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.calls.Futures;
@@ -94,6 +95,7 @@ public final class AppAtHand {
                             ? readAfter(version) // It may have left that slot.
                             : session.slots()
                                     .stateOf(row.id(), stored.binding())
+                                    .thenCompose(state -> StatedMarks.byOwner(session, stored.binding(), state))
                                     .thenApply(state ->
                                             new Read(row, new Found(row, version, stored.binding(), state, roster))));
         });

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import lamplighter.operator.OperatorException;
 import lamplighter.operator.Session;
 import lamplighter.operator.Slots;
+import lamplighter.operator.StatedMarks;
 import lamplighter.operator.recovery.LostApps;
 import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.Context;
@@ -24,7 +25,7 @@ import lamplighter.volume.tree.Index;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An app's volume, as the bucket has it. It takes one read of the head, and asks no box.
+ * An app's volume, as the bucket has it. It takes one read of the head and one of the owner's beat, and asks no box.
  *
  * @param folders empty if {@code volume=} has taken them all away, which keeps their data
  * @param bucket null for the cluster's own
@@ -48,16 +49,27 @@ public record VolumeReport(
                 .thenApply(Optional::orElseThrow);
     }
 
+    /** Empty if the app has no volume. */
+    public static CompletableFuture<Optional<VolumeReport>> of(Context context, AppReport app) {
+        return withStatedMark(context, app).thenCompose(marked -> of(context, marked.versions()));
+    }
+
+    private static CompletableFuture<AppReport> withStatedMark(Context context, AppReport app) {
+        return Session.once(context, session -> StatedMarks.byOwner(session, app.binding(), app.state()))
+                .thenApply(state ->
+                        new AppReport(app.app(), app.hosts(), app.binding(), state, app.slotStatus(), app.now()));
+    }
+
     /** Fails unless the app has a volume, or is to get one at its first run. */
     static CompletableFuture<AppReport> appWithOne(Context context, String name) {
-        return AppReport.ofApp(context, name).thenApply(app -> {
+        return AppReport.ofApp(context, name).thenCompose(app -> {
             if (app.app().isGone() || app.app().isDeleting()) {
                 throw OperatorException.notFound("there is no app " + name);
             } else if (app.binding() == null) {
                 throw OperatorException.damage(Slots.damageTo(app.app().slot()));
             }
             requireOne(name, app.state());
-            return app;
+            return withStatedMark(context, app);
         });
     }
 
@@ -70,8 +82,7 @@ public record VolumeReport(
         }
     }
 
-    /** Empty if the app has no volume. */
-    public static CompletableFuture<Optional<VolumeReport>> of(Context context, Versions versions) {
+    static CompletableFuture<Optional<VolumeReport>> of(Context context, Versions versions) {
         AppVolume volume = versions.volume();
         if (volume == null) {
             return completedFuture(Optional.of(unread(versions, null)).filter(report -> !report.folders.isEmpty()));

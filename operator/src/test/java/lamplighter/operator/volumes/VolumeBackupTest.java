@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppDefinitions;
@@ -47,9 +48,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VolumeBackupTest extends WithVolumes {
-    private static TestCluster emptyBucket() {
-        return new TestCluster(new TestWorld(2), UnaryOperator.identity());
-    }
 
     @Test
     void aBackupOfQuietVolumesOnlyReadsWhatTheirRootsUse() {
@@ -202,6 +200,29 @@ class VolumeBackupTest extends WithVolumes {
 
         assertThat(text(far, "c.example")).isEqualTo("real");
         assertThat(far.status().roster().settings().volumeBucket()).isNull();
+    }
+
+    @Test
+    void aRestoreNeedsNoVolumeBucketThatWasLostWithTheFleets() {
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        cluster.add("c.example", null);
+        define("c.example");
+        replace("c.example", "real");
+        var old = new BucketAddress("s3://old", null);
+        world.await(Backup.run(cluster.context, old, archive, Progress.NONE));
+        TestCluster fresh = emptyBucket();
+        fresh.world.failUnder("s3://data");
+        Function<BucketAddress, CompletableFuture<Restore.Result>> restore = into -> Restore.of(archive, Progress.NONE)
+                .checkingKeys(false)
+                .into(into, _ -> new PrefixedBucket(fresh.context.bucket(), "gone/"), Purpose.SOURCE_IS_GONE)
+                .run(fresh.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE);
+
+        assertThatThrownBy(() -> fresh.world.await(restore.apply(old)))
+                .hasMessageContainingAll("nothing was restored", "s3://data");
+        fresh.world.await(restore.apply(new BucketAddress("s3://new", null)));
+
+        assertThat(text(fresh, "c.example")).isEqualTo("real");
+        assertThat(fresh.status().roster().settings().volumeBucket()).isNull();
     }
 
     @Test

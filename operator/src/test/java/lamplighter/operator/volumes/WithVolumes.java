@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.backup.AppRestore;
@@ -280,6 +281,10 @@ abstract class WithVolumes {
         var done = new CompletableFuture<Boolean>();
         VolumeStore.of(cluster.context, volumeOf(app)).collect(done::complete);
         assertThat(world.await(done)).isTrue();
+    }
+
+    static TestCluster emptyBucket() {
+        return new TestCluster(new TestWorld(2), UnaryOperator.identity());
     }
 
     Backup.Result backUp() {

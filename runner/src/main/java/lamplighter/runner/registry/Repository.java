@@ -1,5 +1,6 @@
 package lamplighter.runner.registry;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets the parts of one image, from its mirrors or else its registry. The caller checks their digests. Every call blocks, and several may run at once.
  *
- * <p>A request is made again if its connection was cut, or if the registry asks for time. After any other failure the next endpoint is
+ * <p>A request is made again if its connection was cut, or if the registry asks for time. After any other failure, or wrong bytes, the next endpoint is
  * asked. That of the last is final, so that the app can be tried on a box that has its image.
  */
 public final class Repository {
@@ -33,6 +34,8 @@ public final class Repository {
     private static final int NOTHING_LEFT = 416;
     private static final int TOO_MANY_REQUESTS = 429;
     private static final Duration LEAST_RATION_PAUSE = Duration.ofSeconds(1);
+
+    private static final Duration TO_HASH = Duration.ofMinutes(10);
 
     private final Registries known;
     private final String name;
@@ -151,7 +154,16 @@ public final class Repository {
             Later soonest = null;
             for (Endpoint endpoint : List.copyOf(left)) {
                 try {
+                    boolean wasBegun =
+                            transfer.resumes && transfer.file.toFile().length() > 0;
                     getFrom(endpoint, path, transfer, watch);
+                    if (endpoints.size() > 1 && (left.size() > 1 || wasBegun) && !isAsAsked(path, transfer, watch)) {
+                        Files.deleteIfExists(transfer.file);
+                        // Its start may have come from another endpoint.
+                        throw wasBegun
+                                ? new Later("its registry sends wrong bytes", Duration.ZERO)
+                                : new IOException("its mirror sends wrong bytes");
+                    }
                     lastGood = endpoint;
                     return endpoint;
                 } catch (Later later) {
@@ -172,6 +184,21 @@ public final class Repository {
                 transfer.spend(soonest.pause);
             }
         }
+    }
+
+    /** A mirror may answer 200 with a page of its own, or from a damaged copy. */
+    private boolean isAsAsked(String path, Transfer transfer, Tool.Watch watch) throws IOException {
+        int digestAt = path.indexOf("sha256:");
+        if (!transfer.wantsBody) {
+            return true;
+        } else if (Files.notExists(transfer.file)) {
+            return false;
+        } else if (digestAt < 0) {
+            return Files.readString(transfer.file, ISO_8859_1).contains("\"schemaVersion\"");
+        }
+        byte[] said = curl.tool()
+                .run(List.of("openssl", "dgst", "-sha256", "-r", transfer.file.toString()), "", TO_HASH, watch);
+        return new String(said, ISO_8859_1).contains(path.substring(digestAt + "sha256:".length()) + " ");
     }
 
     private void getFrom(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch) throws IOException {

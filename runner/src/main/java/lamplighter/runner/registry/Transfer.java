@@ -1,6 +1,7 @@
 package lamplighter.runner.registry;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import lamplighter.runner.tools.Tool;
@@ -81,6 +82,7 @@ final class Transfer {
     boolean measure() throws IOException {
         long now = file.toFile().length();
         if (now > mostBytes) {
+            Files.delete(file); // The next endpoint could not go on from it.
             throw new IOException("its registry sends more than the " + mostBytes + " bytes that a file may have");
         }
         if (!resumes || now <= reached) {

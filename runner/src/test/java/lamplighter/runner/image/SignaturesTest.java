@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The policy judges the reference that a definition names, at an endpoint that works. One build has the tags dev and live. */
 class SignaturesTest {
@@ -161,6 +163,24 @@ class SignaturesTest {
                 "WWW-Authenticate: Bearer realm=\"http://" + mirror.host() + "/login\"");
 
         obtain(fetcher, registry.ref("shop", "dev"), WANTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"manifests, 200, 20", "blobs, 200, 20", "blobs, 200, 0", "blobs, 200, 500000", "blobs, 416, 0"})
+    void aMirrorThatSendsWrongBytesIsPassedOver(String kind, int status, int length) throws IOException {
+        useMirrorOf(registry.host());
+        mirror.handler = request -> {
+            if (request.path().contains(kind)) {
+                request.reply(status, "x".repeat(length));
+            } else {
+                request.serve();
+            }
+        };
+
+        obtain(fetcher, registry.ref("shop", "dev"), WANTED);
+
+        assertThat(mirror.requests).anyMatch(request -> request.path().contains(kind));
+        assertThat(registry.requests).anyMatch(request -> request.path().contains(kind));
     }
 
     private void assertIsRefused(String tag, String words) {
