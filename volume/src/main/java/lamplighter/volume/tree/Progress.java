@@ -8,6 +8,9 @@ import java.util.List;
  * urgency, so an exception here can cost only the newest of its own kind, and never reorders any.
  */
 public final class Progress {
+    /** Linux's {@code PATH_MAX}. An app can nest folders far deeper, and each change would match every name against every pattern (rule 33). */
+    private static final int LONGEST_LAZY_PATH = 4096;
+
     private List<Glob> lazy = List.of();
     private long due;
     private long written;
@@ -114,8 +117,13 @@ public final class Progress {
             return false;
         }
         var path = new ArrayList<String>();
+        int length = 0;
         for (Entry step = entry; step != null; step = step.folder.entry) {
             path.add(step.name);
+            length += 1 + step.name.length();
+            if (length > LONGEST_LAZY_PATH) {
+                return false;
+            }
         }
         return lazy.stream().anyMatch(glob -> glob.matches(path.reversed(), isFolder));
     }

@@ -60,6 +60,18 @@ class TreeTest {
         assertThat(holds(() -> stored.write(file, 0, new byte[1]))).isTrue();
     }
 
+    @Test
+    void aPathThatNoProgramCouldNameIsMatchedAgainstNoPattern() throws Refusal {
+        stored.tree.progress().setLazy(List.of("*.log"));
+        Folder folder = stored.tree.root();
+        for (int depth = 1; depth <= 17; depth++) {
+            folder = (Folder) stored.tree.create(folder, "a".repeat(250), Inode.FOLDER | 0755, Owner.ROOT);
+            var file = (RegularFile) stored.tree.create(folder, "a.log", Inode.REGULAR | 0644, Owner.ROOT);
+
+            assertThat(holds(() -> stored.write(file, 0, new byte[1]))).isEqualTo(depth == 17);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "*.log, data/a.log, true",
