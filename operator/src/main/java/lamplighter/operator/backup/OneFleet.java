@@ -56,6 +56,9 @@ final class OneFleet {
 
     private boolean areVolumeBucketsLost;
 
+    /** Those of the cluster that is in the target bucket now. */
+    private List<String> ownVolumeBuckets = List.of();
+
     OneFleet(Manifest.Fleet backup, BucketAddress target, Buckets buckets, Purpose purpose) {
         this.backup = backup;
         this.target = target;
@@ -73,11 +76,12 @@ final class OneFleet {
      */
     boolean inheritsVolumeBuckets() {
         BucketAddress origin = backup.origin();
-        if (isRehearsal() || origin == null) {
-            return !isRehearsal();
+        if (isRehearsal() || areVolumeBucketsLost) {
+            return false;
+        } else if (origin == null) {
+            return true;
         }
         return origin.sharesItsStoreWith(target)
-                && !areVolumeBucketsLost
                 && (isInPlace
                         || (isSourceLost
                                 && backup.choices().settings().volumeBuckets().stream()
@@ -89,13 +93,18 @@ final class OneFleet {
         return Session.once(context, this::findRival)
                 .thenCompose(_ -> stopRival(context, false))
                 .thenRun(() -> isSourceLost = rival == null)
-                .thenCompose(_ -> Fanout.each(
-                        inheritsVolumeBuckets() ? backup.choices().settings().volumeBuckets() : List.<String>of(),
-                        1,
-                        bucket -> tryVolumeBucket(context, bucket)));
+                .thenCompose(_ -> Fanout.each(volumeBucketsNeeded(), 1, bucket -> tryVolumeBucket(context, bucket)));
     }
 
-    /** It may have been lost with the fleet's own, and the backup has every volume. */
+    private List<String> volumeBucketsNeeded() {
+        return Stream.concat(
+                        ownVolumeBuckets.stream(),
+                        backup.choices().settings().volumeBuckets().stream().filter(_ -> inheritsVolumeBuckets()))
+                .distinct()
+                .toList();
+    }
+
+    /** One of the backup's may have been lost with the fleet's bucket, or given up since, and the backup has every volume. */
     private CompletableFuture<?> tryVolumeBucket(Context context, String bucket) {
         return Session.once(
                         context,
@@ -106,7 +115,7 @@ final class OneFleet {
                 .exceptionallyCompose(failure -> {
                     if (!(Futures.cause(failure) instanceof OperatorException why)) {
                         return CompletableFuture.failedFuture(failure);
-                    } else if (isInPlace) {
+                    } else if (ownVolumeBuckets.contains(bucket)) {
                         throw refusal(
                                 "the fleet's volume bucket %s cannot be used (%s). Make it again, or restore into a new bucket"
                                         .formatted(bucket, why.getMessage()));
@@ -159,6 +168,7 @@ final class OneFleet {
                 .thenCompose(_ -> Futures.object(here, Successor.KEY))
                 .thenAccept(successor -> {
                     RosterHead head = session.rosters().head();
+                    ownVolumeBuckets = session.rosters().roster().settings().volumeBuckets();
                     isInPlace = target.equals(backup.origin())
                             || (head != null
                                     && head.cluster().equals(backup.cluster())

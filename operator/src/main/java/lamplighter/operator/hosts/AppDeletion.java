@@ -38,9 +38,9 @@ final class AppDeletion {
         return conditions.namesWith(CatalogDraft.withWildcard(name));
     }
 
-    /** Once it has been decided: the app, if it may have had a definition. A repeat finds it by the row that it has left. */
-    Optional<AppId> definedTarget() {
-        return Optional.ofNullable(lastKnown).filter(AppRow::defined).map(AppRow::id);
+    /** Once it has been decided: the app. A repeat finds it by the row that it has left. */
+    Optional<AppId> target() {
+        return Optional.ofNullable(lastKnown).map(AppRow::id);
     }
 
     /** Nothing is changed yet if there are parts. */

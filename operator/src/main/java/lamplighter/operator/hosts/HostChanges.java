@@ -190,7 +190,7 @@ public final class HostChanges {
     public CompletableFuture<Integer> deleteApp(String name) {
         var deletion = new AppDeletion(name, conditions, firstRead());
         return delete(name, deletion, 0)
-                .thenCompose(hostnames -> deletion.definedTarget()
+                .thenCompose(hostnames -> deletion.target()
                         .map(this::deleteVolumes)
                         .orElse(Futures.done())
                         .thenApply(_ -> hostnames));

@@ -82,6 +82,15 @@ class UndefinedAppsVolumeTest extends WithVolumes {
         assertThat(text(other, APP)).isEqualTo("kept");
     }
 
+    @Test
+    void aDeletionTakesItAlong() {
+        cluster.startBoxes("c");
+
+        world.await(cluster.changes.deleteApp(APP));
+
+        assertThat(world.await(Orphans.list(cluster.context))).isEmpty();
+    }
+
     private void losePages() {
         world.keys(StatePage.PREFIX).forEach(world::erase);
         assertThat(versions(APP).status()).isEqualTo(Versions.Status.LOST);

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import lamplighter.operator.DeletedVolumes;
 import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppDefinitions;
@@ -202,8 +201,9 @@ class VolumeBackupTest extends WithVolumes {
         assertThat(far.status().roster().settings().volumeBucket()).isNull();
     }
 
-    @Test
-    void aRestoreNeedsNoVolumeBucketThatWasLostWithTheFleets() {
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://old", "s3://new"})
+    void aRestoreNeedsNoVolumeBucketThatWasLostWithTheFleets(String into) {
         world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
         cluster.add("c.example", null);
         define("c.example");
@@ -212,17 +212,33 @@ class VolumeBackupTest extends WithVolumes {
         world.await(Backup.run(cluster.context, old, archive, Progress.NONE));
         TestCluster fresh = emptyBucket();
         fresh.world.failUnder("s3://data");
-        Function<BucketAddress, CompletableFuture<Restore.Result>> restore = into -> Restore.of(archive, Progress.NONE)
-                .checkingKeys(false)
-                .into(into, _ -> new PrefixedBucket(fresh.context.bucket(), "gone/"), Purpose.SOURCE_IS_GONE)
-                .run(fresh.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE);
 
-        assertThatThrownBy(() -> fresh.world.await(restore.apply(old)))
-                .hasMessageContainingAll("nothing was restored", "s3://data");
-        fresh.world.await(restore.apply(new BucketAddress("s3://new", null)));
+        fresh.world.await(restoring(fresh, into));
 
         assertThat(text(fresh, "c.example")).isEqualTo("real");
         assertThat(fresh.status().roster().settings().volumeBucket()).isNull();
+    }
+
+    @Test
+    void aRestoreHaltsNoFleetWhoseOwnVolumeBucketIsAway() {
+        world.await(Backup.run(cluster.context, new BucketAddress("s3://old", null), archive, Progress.NONE));
+        world.await(ClusterSettings.set(cluster.context, settings -> settings.withVolumeBucket("s3://data")));
+        world.failUnder("s3://data");
+
+        assertThatThrownBy(() -> world.await(restoring(cluster, "s3://old")))
+                .hasMessageContainingAll("nothing was restored", "s3://data");
+
+        cluster.commit(SHOP, "still served");
+    }
+
+    private CompletableFuture<Restore.Result> restoring(TestCluster fleet, String bucket) {
+        return Restore.of(archive, Progress.NONE)
+                .checkingKeys(false)
+                .into(
+                        new BucketAddress(bucket, null),
+                        _ -> new PrefixedBucket(fleet.context.bucket(), "gone/"),
+                        Purpose.SOURCE_IS_GONE)
+                .run(fleet.context, RiderPolicy.NONE_CUT_OFF, Progress.NONE);
     }
 
     @Test

@@ -27,15 +27,16 @@ final class Leftovers {
                 .collect(toSet());
     }
 
-    /** Makes it this session's, and removes its link. False if another has taken it. */
+    /** Makes it this session's, and removes its link. False if another had taken it. */
     static boolean take(Subnet subnet, Nftables nftables) throws IOException {
         try {
             nftables.run("create table netdev " + subnet.name() + " { flags owner; }");
-        } catch (IOException e) {
-            if (taken(nftables).contains(subnet)) {
-                return false;
-            }
-            throw e;
+        } catch (IOException _) {
+            // Its holder may have let go since, so no listing could tell. This throws if no such table can be made at
+            // all.
+            nftables.run(
+                    "create table netdev lamplighter-trial { flags owner; }\ndelete table netdev lamplighter-trial");
+            return false;
         }
         try (var links = new Links()) {
             links.remove(subnet.name());
