@@ -185,7 +185,7 @@ One that has had it from a wrapper gets [no second](../docs/limits.md#a-wrapper-
 ### Scheduled jobs
 
 - The pause between tries begins at 10 s, and doubles. A time that comes during a try is skipped. A run that the box could not start, as for want of its image, is no try.
-- Balancing waits for a job, but a drain or a restart stops it. A deploy runs it at once, and so does a visitor, so give a job no hostname. Such a run has only the box's `--start-timeout`, unless the job's last time succeeded or `job-timeout` is set. Once a version with a schedule has listened it is a server, and its failed starts are treated as any other app's. Later versions have only `--start-timeout` too, so set `job-timeout` if a server becomes a job.
+- Balancing waits for a job, but a drain or a restart stops it. A deploy runs it at once, and so does a visitor, so give a job no hostname. Such a run has only the box's `--start-timeout`, unless the job's last time succeeded or `job-timeout` is set. Once an app has listened it is a server, and the failed starts of its later versions are treated as any other app's, unless they set `job-timeout`.
 
 ## Serve through outages, with witnesses
 

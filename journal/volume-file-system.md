@@ -18,7 +18,7 @@ of 11 to 20 unless stated, so read them as upper bounds. No agent or container t
 | Forced unmount | Close the device | `umount -f` | It needs no way into a namespace that may be half gone. It costs a `poll` before each read. |
 | Cleaning | Point files at the new pack once it has landed | Write the live bytes again as fresh ones | No reply waits for the cleaner's upload. |
 | The quota | Bytes that are allocated | Files' sizes | A sparse file may be larger than the quota. The kernel cannot refuse a store into a mapped hole, so written-back pages may go up to twice the quota. |
-| Filling a folder from the image | A placeholder flag, and files that are named only once whole | No saves meanwhile | A save that was asked for earlier can be cut at any step. |
+| Filling a folder from the image | A placeholder flag, and a copy that is [staged until it is whole](bugs/first-image-over-the-quota-spoils-the-mended-one.md) | No saves meanwhile | A save that was asked for earlier can be cut at any step. |
 
 ## Against the targets
 
