@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
-import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Constraint;
@@ -27,6 +26,7 @@ final class BoxContext {
     final HeldReplies replies;
     final Arrivals arrivals;
     final BoxVolumes volumes;
+    final StopDeadline stopDeadline;
     final EarlyRuns early = new EarlyRuns(this);
 
     volatile @Nullable Profile profile;
@@ -51,11 +51,10 @@ final class BoxContext {
     /** Of apps that are here, were, or may come. The one that was asked for last comes last. */
     private final SequencedMap<AppId, Footprint> footprints = new LinkedHashMap<>(16, 0.75f, true);
 
-    volatile Duration longestStopTimeout = Duration.ZERO;
-
     BoxContext(AppHost host, AppTimeouts timeouts) {
         this.host = host;
         this.timeouts = timeouts;
+        stopDeadline = new StopDeadline(timeouts, host.traffic());
         relayCost = new RelayCost(host.starts().machine());
         replies = new HeldReplies(host.traffic());
         arrivals = new Arrivals(host.preparer());
@@ -127,9 +126,5 @@ final class BoxContext {
                 .map(label -> "it requires the label %s, which box %s lacks".formatted(label, box.box()))
                 .orElse("it may run only in pool %s, and box %s is in %s"
                         .formatted(String.join(" or ", constraint.pools()), box.box(), box.pool()));
-    }
-
-    void noteStopTimeout(Duration timeout) {
-        longestStopTimeout = Spans.max(longestStopTimeout, timeout);
     }
 }

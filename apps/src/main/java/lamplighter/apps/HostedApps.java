@@ -122,9 +122,8 @@ public final class HostedApps implements Apps {
         return appsBySlot.values().stream().mapToInt(SlotApps::appsAwake).sum();
     }
 
-    /** The longest that any run has had since this agent began. Any thread may ask. */
-    public Duration longestStopTimeout() {
-        return box.longestStopTimeout;
+    public StopDeadline stopDeadline() {
+        return box.stopDeadline;
     }
 
     /** The agent is about to exit: nothing more is served, and the protocol is never told that it may carry on. */

@@ -701,7 +701,7 @@ final class SlotApps {
         awake = (int)
                 apps.values().stream().filter(usage -> usage.app.isAwake()).count();
         usesVolumes = apps.values().stream().anyMatch(usage -> usage.app.isAwake() && usage.app.volume.isLoaded());
-        apps.values().forEach(usage -> box.noteStopTimeout(stopTimeoutOf(usage.app)));
+        apps.values().forEach(usage -> box.stopDeadline.noteStopTimeout(stopTimeoutOf(usage.app)));
         if (leaving && awake == 0 && requests(_ -> true).isEmpty()) {
             eachApp().forEach(usage -> usage.app.volume.release());
             vacated.complete(null);

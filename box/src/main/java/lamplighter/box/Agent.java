@@ -32,7 +32,6 @@ import lamplighter.protocol.agent.slots.PageCache;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.Event;
 import lamplighter.protocol.kernel.time.Spans;
-import lamplighter.protocol.state.app.StopTimeout;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.link.Link;
@@ -54,9 +53,6 @@ import org.jspecify.annotations.Nullable;
 public final class Agent implements AutoCloseable {
     private static final String STUCK_GUARD = "its guard can neither start nor stop apps";
     private static final System.Logger LOG = System.getLogger(Agent.class.getName());
-
-    /** Beyond the apps' own time, how long a drain may take: two minutes for its turn among the boxes that are shutting down, and the writes. */
-    private static final Duration DRAIN_ALLOWANCE = Duration.ofSeconds(125);
 
     /** The least that a box waits for edges to close their connections when told to. */
     private static final Duration FAREWELL = Duration.ofMillis(500);
@@ -265,14 +261,9 @@ public final class Agent implements AutoCloseable {
     public CompletableFuture<Boolean> drain() {
         leaving = true;
         List<VolumeUse.Loss> lostBefore = lostWrites();
-        Duration limit = DRAIN_ALLOWANCE.plus(timeToStop(settings.timeouts().stop()));
+        apps.stopDeadline().begin();
         var left = node.<Boolean>start(done -> box.drain(() -> done.accept(box.drainFinished())));
-        // Asked only then, since an app with a timeout of its own may wake while the box awaits its turn.
-        CompletableFuture.delayedExecutor(limit.toMillis(), MILLISECONDS).execute(() -> {
-            Duration longest = apps.longestStopTimeout();
-            Duration more = longest.compareTo(settings.timeouts().stop()) > 0 ? timeToStop(longest) : Duration.ZERO;
-            var _ = left.completeOnTimeout(false, more.toMillis(), MILLISECONDS);
-        });
+        giveUpAtTheDeadline(left);
         return left.thenCompose(finished -> {
             if (!finished && apps.useVolumes()) {
                 apps.halt(); // So that the log names each app whose writes are given up.
@@ -286,8 +277,13 @@ public final class Agent implements AutoCloseable {
         return volumes == null ? List.of() : volumes.lost();
     }
 
-    private Duration timeToStop(Duration stopTimeout) {
-        return settings.timeouts().drain().multipliedBy(2).plus(StopTimeout.longestStop(stopTimeout));
+    private void giveUpAtTheDeadline(CompletableFuture<Boolean> left) {
+        long millis = apps.stopDeadline().timeLeft().toMillis();
+        if (millis > 0) {
+            CompletableFuture.delayedExecutor(millis, MILLISECONDS).execute(() -> giveUpAtTheDeadline(left));
+        } else {
+            left.complete(false);
+        }
     }
 
     CompletableFuture<Void> drainConnections() {

@@ -165,6 +165,7 @@ public final class Agent {
     void terminate(Runnable exited) {
         if (!terminating) {
             terminating = true;
+            apps.hosted.stopDeadline().begin();
             process.execute(() -> box.drain(() -> {
                 machine.fleet.observer().drained(this);
                 exit();
