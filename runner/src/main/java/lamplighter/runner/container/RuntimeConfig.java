@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import lamplighter.protocol.kernel.Json;
 import lamplighter.runner.image.Image;
+import lamplighter.runner.image.ImageProcess;
 import lamplighter.runner.linux.Seccomp;
 import lamplighter.runner.run.Run;
 import lamplighter.runner.tools.IdRange;
@@ -54,8 +55,14 @@ final class RuntimeConfig {
         return Objects.requireNonNullElse(run.spec().port(), image.port().orElse(USUAL_PORT));
     }
 
+    /** Blocks. */
     byte[] of(Run run, ContainerSpec spec, Image image, List<String> volumeFolders) throws IOException {
-        List<String> command = spec.command().isEmpty() ? image.command() : spec.command();
+        return image.withProcess(first -> of(run, spec, image, first, volumeFolders));
+    }
+
+    private byte[] of(Run run, ContainerSpec spec, Image image, ImageProcess first, List<String> volumeFolders)
+            throws IOException {
+        List<String> command = spec.command().isEmpty() ? first.command() : spec.command();
         if (command.isEmpty()) {
             throw new IOException("the image " + spec.image() + " names no command, and none was given");
         }
@@ -64,13 +71,13 @@ final class RuntimeConfig {
         }
         ObjectNode process = fixed.withObjectProperty("process").deepCopy();
         command.forEach(process.withArrayProperty("args")::add);
-        environment(run, image)
+        environment(run, image, first)
                 .forEach((name, value) -> process.withArrayProperty("env").add(name + "=" + value));
-        process.put("cwd", image.folder());
+        process.put("cwd", first.folder());
         ObjectNode user = process.putObject("user")
                 .put("uid", image.user().uid())
                 .put("gid", image.user().gid());
-        image.user().additionalGids().forEach(user.putArray("additionalGids")::add);
+        first.additionalGids().forEach(user.putArray("additionalGids")::add);
         ArrayNode mounts = fixed.arrayNode();
         // Outer folders first. The fixed mounts follow, so that a volume at /etc hides none of them.
         volumeFolders.stream()
@@ -88,9 +95,9 @@ final class RuntimeConfig {
                 .set("mounts", mounts));
     }
 
-    private static Map<String, String> environment(Run run, Image image) {
+    private static Map<String, String> environment(Run run, Image image, ImageProcess first) {
         var variables = new LinkedHashMap<>(Map.of("PATH", USUAL_PATH));
-        for (String entry : image.environment()) {
+        for (String entry : first.environment()) {
             String[] parts = entry.split("=", 2);
             variables.put(parts[0], parts.length == 2 ? parts[1] : "");
         }

@@ -4,6 +4,9 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +53,7 @@ final class ImageStore {
     private final Disk disk;
 
     private final Map<String, List<String>> layersOf = new ConcurrentHashMap<>();
+    private final Interner<String> sharedKeys = Interners.newWeakInterner();
     private final Multiset<String> listed = ConcurrentHashMultiset.create();
     private volatile List<String> kept = List.of();
 
@@ -134,9 +138,12 @@ final class ImageStore {
     private Image readHeld(String digest) throws IOException {
         try {
             Path folder = images.folderOf(digest);
-            var topFirst = new ArrayList<>(List.of(disk.folder().relativize(folder.resolve(OWN_FILES))));
-            topFirst.addAll(stack(keysOf(digest)).topFirst());
-            Image image = Image.ofBundle(folder, new Layers(disk.folder(), topFirst));
+            Path own = disk.folder().relativize(folder.resolve(OWN_FILES));
+            var keys = new ArrayList<>(List.of(OWN_FILES));
+            keys.addAll(topFirst(keysOf(digest)));
+            // A view, since each run would otherwise keep hundreds of paths.
+            List<Path> paths = Lists.transform(keys, key -> key.equals(OWN_FILES) ? own : filesOf(key));
+            Image image = Image.ofBundle(folder, new Layers(disk.folder(), paths));
             return Files.exists(folder.resolve(Image.LINKED_FILE)) ? image : image.withFoldersLedOut();
         } catch (IOException | RuntimeException e) {
             release(digest);
@@ -144,15 +151,18 @@ final class ImageStore {
         }
     }
 
-    /** @param keys the lowest first. Of a layer that comes twice, the higher hides all of the lower. */
+    /** @param keys the lowest first */
     Layers stack(List<String> keys) {
-        return new Layers(
-                disk.folder(),
-                keys.reversed().stream()
-                        .distinct()
-                        .map(key ->
-                                disk.folder().relativize(layers.folderOf(key).resolve(LAYERS_FILES)))
-                        .toList());
+        return new Layers(disk.folder(), Lists.transform(topFirst(keys), this::filesOf));
+    }
+
+    /** Of a layer that comes twice, the higher hides all of the lower. */
+    private static List<String> topFirst(List<String> keys) {
+        return keys.reversed().stream().distinct().toList();
+    }
+
+    private Path filesOf(String key) {
+        return disk.folder().relativize(layers.folderOf(key).resolve(LAYERS_FILES));
     }
 
     void holdOnceMore(String digest) {
@@ -190,7 +200,8 @@ final class ImageStore {
         return layersOf.getOrDefault(digest, List.of());
     }
 
-    private void list(String digest, List<String> keys) {
+    private void list(String digest, List<String> named) {
+        List<String> keys = named.stream().map(sharedKeys::intern).toList();
         listed.addAll(keys);
         keysOf(digest).forEach(listed::remove);
         layersOf.put(digest, keys);

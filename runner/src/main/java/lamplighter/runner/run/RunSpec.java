@@ -23,6 +23,12 @@ public record RunSpec(
         @Nullable Integer port) {
     public static final RunSpec NONE = new RunSpec(0, null, null, List.of(), Map.of(), Limits.NONE, null, null);
 
+    /** The guard keeps one for each run. */
+    public RunSpec {
+        command = Packed.list(command);
+        variables = Packed.map(variables);
+    }
+
     @Override
     public String toString() {
         return "version " + version;

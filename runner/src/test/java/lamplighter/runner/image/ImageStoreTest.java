@@ -159,7 +159,7 @@ class ImageStoreTest {
 
         Image image = obtain(fetcher, away, WANTED);
 
-        assertThat(image.command()).containsExactly("serve");
+        assertThat(image.<List<String>>withProcess(ImageProcess::command)).containsExactly("serve");
         assertThat(shop.filesOf(image)).isEqualTo(shop.filesByUmoci(ref));
         assertThat(fetcher.lookUp(away).volumes()).containsExactly("/data");
         assertThatThrownBy(() -> obtain(fetcher, ImageRef.parse("127.0.0.1:1/other@sha256:" + digest), WANTED))

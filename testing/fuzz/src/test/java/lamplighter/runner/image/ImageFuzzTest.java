@@ -70,7 +70,7 @@ class ImageFuzzTest {
 
         Fuzz.parser(TRIES, Fuzz.texts(bundle), bytes -> {
             Files.write(dir.resolve("config.json"), bytes);
-            readOrRefuse(() -> Image.ofBundle(dir, new Layers(dir, List.of())));
+            readOrRefuse(() -> Image.ofBundle(dir, new Layers(dir, List.of())).withProcess(ImageProcess::folder));
         });
     }
 
