@@ -38,6 +38,9 @@ final class Attempt {
 
     private static final Duration UPLOAD_POLL = Duration.ofMillis(10);
 
+    /** Each interim reply costs a write. Further ones in the same read show no more of the app's work, and are dropped. */
+    private static final int MOST_INTERIMS_AT_ONCE = 8;
+
     private enum State {
         CONNECTING,
         SENT,
@@ -66,6 +69,7 @@ final class Attempt {
 
     private @Nullable WebSocketFrames clientsFrames;
     private boolean borrowed;
+    private int interimsInThisRead;
     private @Nullable HttpResponse headAlone;
     private @Nullable Object replysEnd;
     private boolean reusable;
@@ -129,6 +133,10 @@ final class Attempt {
         return exchange.app();
     }
 
+    BandwidthScheduler bandwidth() {
+        return loop.bandwidth();
+    }
+
     /** A request that has been held can wait a little longer for a busy connection, which spares a handshake. */
     long dialDelayLeft(long now) {
         return dialAt - now;
@@ -181,7 +189,7 @@ final class Attempt {
                 endReply();
             }
         } else if (state == State.REPLYING && piece instanceof HttpContent part) {
-            exchange.moved(part.content().readableBytes());
+            exchange.moved(BandwidthScheduler.costOf(part));
             reply.send(piece);
         } else if (state == State.TUNNEL && piece instanceof ByteBuf bytes) {
             exchange.moved(bytes.readableBytes());
@@ -297,6 +305,13 @@ final class Attempt {
             refusal = reason;
             return;
         }
+        if (status < 200 && !switching) {
+            exchange.moved(BandwidthScheduler.costOf(head));
+            if (++interimsInThisRead > MOST_INTERIMS_AT_ONCE
+                    && (status != CONTINUE.code() || state == State.CONTINUED)) {
+                return;
+            }
+        }
         exchange.replied(head);
         Headers.dropHopByHop(head.headers());
         if (!upstream.isBox()) {
@@ -395,6 +410,7 @@ final class Attempt {
     }
 
     void receivedAllForNow() {
+        interimsInThisRead = 0;
         reply.flush();
         exchange.updateFlow();
     }

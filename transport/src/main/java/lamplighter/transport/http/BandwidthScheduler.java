@@ -1,5 +1,8 @@
 package lamplighter.transport.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +22,9 @@ final class BandwidthScheduler {
 
     private static final int RESUMED_PER_PASS = 2;
 
+    private static final int HEAD_COST = 2048;
+    private static final int HEADER_COST = 256;
+
     private static final class Account {
         final ArrayDeque<Runnable> paused = new ArrayDeque<>();
         long movedBytes;
@@ -29,6 +35,25 @@ final class BandwidthScheduler {
 
     BandwidthScheduler(Consumer<Runnable> afterThisPass) {
         this.afterThisPass = afterThisPass;
+    }
+
+    /** How many bytes of a plain body take as long to read and pass on as this piece. */
+    static int costOf(Object piece) {
+        return switch (piece) {
+            case SmallChunks chunks -> chunks.cost();
+            case HttpResponse head -> costOfHead(head);
+            case HttpContent part -> part.content().readableBytes();
+            case ByteBuf bytes -> bytes.readableBytes();
+            default -> 0;
+        };
+    }
+
+    private static int costOfHead(HttpResponse head) {
+        int cost = HEAD_COST + head.status().reasonPhrase().length();
+        for (var header : head.headers()) {
+            cost += HEADER_COST + header.getKey().length() + header.getValue().length();
+        }
+        return cost;
     }
 
     /** Counts bytes that were read. If that makes the app's quantum, the transfer is to pause until it is resumed. */

@@ -53,6 +53,7 @@ public final class Exchange {
     private final @Nullable Envelope envelope;
     private final Duration edgesReplyTimeout;
     private final Expectation expectation;
+    private final Pace pace;
     private final Tally tally = new Tally();
     private String app;
     private Shares.@Nullable Place place;
@@ -61,8 +62,6 @@ public final class Exchange {
     private boolean wasLost;
     private boolean hadReachedApp;
     private boolean abandoned;
-    private int unreportedBytes;
-    private boolean awaitsTurn;
     private Observer observer = Observer.NONE;
     private @Nullable Attempt attempt;
     private @Nullable InetSocketAddress sentFrom;
@@ -80,6 +79,7 @@ public final class Exchange {
         this.inbound = inbound;
         this.loop = loop;
         this.request = request;
+        pace = new Pace(loop.bandwidth(), this::updateFlow);
         upload = new Upload(request);
         reply = new Reply(this, inbound, request, loop.isOnBox());
         expectation = new Expectation(request, loop.isOnBox());
@@ -342,9 +342,10 @@ public final class Exchange {
         }
         tally.received(bytes);
         observer.tallied();
+        int cost = BandwidthScheduler.costOf(piece);
         upload.add(piece.content(), last);
         if (!last) {
-            moved(bytes);
+            moved(cost);
         }
         if (whenGathered != null) {
             gathered();
@@ -477,28 +478,16 @@ public final class Exchange {
         }
     }
 
-    /** Part of a body has passed, in either direction, and more is to come. */
-    void moved(int bytes) {
-        unreportedBytes += bytes;
-        if (unreportedBytes >= BandwidthScheduler.STEP_BYTES && !awaitsTurn) {
-            awaitsTurn = loop.bandwidth().mustPause(app, unreportedBytes, this::takeTurn);
-            unreportedBytes = 0;
-            if (awaitsTurn) {
-                updateFlow();
-            }
-        }
-    }
-
-    private void takeTurn() {
-        awaitsTurn = false;
-        updateFlow();
+    /** Part of a body or an interim reply has passed, in either direction, and more is to come. */
+    void moved(int cost) {
+        pace.moved(app, cost);
     }
 
     /** Back-pressure: each side is read only while the other can take more. */
     void updateFlow() {
         if (open) {
             if (attempt != null) {
-                boolean hasRoom = inbound.channel().isWritable() && !awaitsTurn;
+                boolean hasRoom = inbound.channel().isWritable() && !pace.awaitsTurn();
                 attempt.setReading((hasRoom || reply.readsAhead()) && !reply.isHeld());
             }
             inbound.updateReading();
@@ -510,7 +499,7 @@ public final class Exchange {
     }
 
     boolean wantsInput() {
-        return (upload.hasRoom() && !awaitsTurn) || (upload.hasEnded() && !upgrade);
+        return (upload.hasRoom() && !pace.awaitsTurn()) || (upload.hasEnded() && !upgrade);
     }
 
     /** While it waits to be forwarded, its handler keeps the time. */

@@ -43,6 +43,8 @@ final class Outbound extends Connection {
     private boolean isClosed;
     private @Nullable Future<?> nextLook;
     private @Nullable UnwantedReply unwanted;
+    private @Nullable Pace discarding;
+    private String app = "";
     private long idleSince;
     private long pausedAt;
     private long pausedNanos;
@@ -171,6 +173,10 @@ final class Outbound extends Connection {
 
     /** It belongs to no attempt from here on. Input is discarded, and the end of a reply ends the output. */
     void linger() {
+        if (attempt != null) {
+            app = attempt.app();
+            discarding = new Pace(attempt.bandwidth(), this::discardInTurn);
+        }
         attempt = null;
         lingering = true;
         setReading(true);
@@ -180,6 +186,10 @@ final class Outbound extends Connection {
                 nextLook.cancel(false);
             }
         });
+    }
+
+    private void discardInTurn() {
+        setReading(discarding == null || !discarding.awaitsTurn());
     }
 
     /** Tells the peer that no more will come, behind all that has been written. */
@@ -235,6 +245,9 @@ final class Outbound extends Connection {
                 case ByteBuf bytes -> bytes.readableBytes();
                 default -> 0;
             };
+            if (discarding != null) {
+                discarding.moved(app, BandwidthScheduler.costOf(piece));
+            }
             // If nothing was asked, it is a box's farewell or an app's stray bytes.
             boolean readsOn = unwanted == null ? lingering : unwanted.received(piece);
             ReferenceCountUtil.release(piece);

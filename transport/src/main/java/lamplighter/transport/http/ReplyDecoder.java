@@ -63,7 +63,7 @@ final class ReplyDecoder extends HttpResponseDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
         if (asked) {
-            super.decode(context, in, out);
+            SmallChunks.decode(in, out, () -> super.decode(context, in, out));
         } else if (in.isReadable()) {
             out.add(in.readRetainedSlice(in.readableBytes()));
         }

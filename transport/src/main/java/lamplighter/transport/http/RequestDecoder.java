@@ -25,7 +25,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
-        super.decode(context, in, out);
+        SmallChunks.decode(in, out, () -> super.decode(context, in, out));
         if (!out.isEmpty()) {
             withinHead = false;
             headers = 0;
