@@ -25,6 +25,7 @@ import lamplighter.keeper.fuse.Ids;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.protocol.state.app.FolderPaths;
 import lamplighter.volume.tree.Attributes;
+import lamplighter.volume.tree.Errno;
 import lamplighter.volume.tree.Folder;
 import lamplighter.volume.tree.Inode;
 import lamplighter.volume.tree.Owner;
@@ -146,7 +147,7 @@ final class Seeding {
         return child;
     }
 
-    private void fill(Folder folder, Path source) throws IOException {
+    private void fill(Folder folder, Path source) throws IOException, Refusal {
         if (!folder.isPlaceholder() || filled.containsKey(folder)) {
             return;
         }
@@ -156,7 +157,15 @@ final class Seeding {
         }
         filled.put(folder, stat.attributes());
         try (var children = Files.list(source)) {
-            children.sorted().toList().reversed().forEach(child -> steps.push(() -> copy(child, folder)));
+            // An image chooses how many there are, and how deep they lie. So only their names wait, and no more than
+            // could fit.
+            int most = tree.quota().files() + FolderPaths.MOST + 1 - steps.size();
+            List<Path> names = children.map(Path::getFileName)
+                    .limit(Math.max(0, most) + 1)
+                    .sorted()
+                    .toList();
+            Refusal.when(names.size() > most, Errno.ENOSPC);
+            names.reversed().forEach(name -> steps.push(() -> copy(source.resolve(name), folder)));
         }
     }
 

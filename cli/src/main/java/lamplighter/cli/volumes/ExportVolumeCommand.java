@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import lamplighter.cli.common.ConditionOptions;
 import lamplighter.cli.common.Converters;
 import lamplighter.cli.common.OperatorCommand;
+import lamplighter.node.archive.Listing;
 import lamplighter.node.archive.Packing;
 import lamplighter.node.archive.Spool;
 import lamplighter.operator.volumes.Download;
@@ -61,7 +62,7 @@ final class ExportVolumeCommand extends OperatorCommand {
                     ? Export.of(forVolumes(context), app, spool, evenIfOlder, progress())
                     : Export.ofOrphan(forVolumes(context), requireNonNull(orphan), spool, progress()));
             var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-            new Packing(export, spool, out, Download.Meter.showing("Writing", progress())).run();
+            new Packing(new Listing(export), spool, out, Download.Meter.showing("Writing", progress())).run();
         } finally {
             progress().clear();
         }

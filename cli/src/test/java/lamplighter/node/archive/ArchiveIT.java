@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import lamplighter.e2e.tools.Tools;
+import lamplighter.operator.OperatorException;
 import lamplighter.operator.volumes.Export;
 import lamplighter.operator.volumes.VolumeCopy;
 import lamplighter.protocol.kernel.Context;
@@ -67,6 +68,10 @@ class ArchiveIT {
 
     /** Imports {@code in.tar}, and exports it as {@code out.tar}. */
     private void passThrough(Quota quota) throws IOException, BadArchive {
+        passThrough(dir, quota);
+    }
+
+    private static void passThrough(Path dir, Quota quota) throws IOException, BadArchive {
         List<String> folders = List.of("/data", "/var/lib/db");
         Staging staging =
                 new VolumeStore(new Context(null, null, new Random(1), null), new VolumeId("shop")).stage(null);
@@ -89,8 +94,8 @@ class ArchiveIT {
             byte[] root = new Unpacking(new TarReader(in), folders, quota, sink)
                     .run(false)
                     .root();
-            new Packing(new Export(new VolumeCopy(root, spool), folders, quota.bytes()), spool, out, (_, _) -> {})
-                    .run();
+            var export = new Export(new VolumeCopy(root, spool), folders, quota.bytes());
+            new Packing(new Listing(export), spool, out, (_, _) -> {}).run();
         }
     }
 
@@ -157,6 +162,56 @@ class ArchiveIT {
             throw new Gap("any tar unpacks an export: " + outcome);
         }
         sh("diff -r data box/data");
+    }
+
+    /** Passes an archive through in the folder that it is given, and prints how that ended. */
+    static final class Alone {
+        private Alone() {}
+
+        public static void main(String[] arguments) throws IOException {
+            try {
+                passThrough(Path.of(arguments[0]), Quota.of(1 << 20));
+                System.out.print("done");
+            } catch (BadArchive | OperatorException refusal) {
+                System.out.print(refusal.getMessage());
+            }
+        }
+    }
+
+    /** @param members Python, which adds to the archive {@code tar} or writes to its {@code file} */
+    private String passThroughASmallHeap(String members) throws Exception {
+        Files.writeString(dir.resolve("make.py"), """
+                from tarfile import *
+                import io
+                file = io.open('in.tar', 'wb'); tar = open(fileobj=file, mode='w', format=PAX_FORMAT)
+                """ + members + "\ntar.close(); file.close()");
+        return sh("python3 make.py; ln -s /dev/null out.tar; '%s/bin/java' -Xmx64m -cp '%s' '%s' ."
+                .formatted(
+                        System.getProperty("java.home"), System.getProperty("java.class.path"), Alone.class.getName()));
+    }
+
+    /** Whole paths would take 100 MB. */
+    @Test
+    void manyFilesInADeepFolderNeedLittleMemory() throws Exception {
+        assertThat(passThroughASmallHeap("""
+                for i in range(1000): tar.addfile(TarInfo('data/' + ('n' * 250 + '/') * 400 + str(i)))
+                """)).isEqualTo("done");
+    }
+
+    @Test
+    void aPathThatNoImportCouldAlwaysReadIsRefused() throws Exception {
+        assertThat(passThroughASmallHeap("tar.addfile(TarInfo('data/' + ('n' * 250 + '/') * 2100 + 'file'))"))
+                .contains("has over 500000 bytes");
+    }
+
+    @Test
+    void aSparseFilesMapCannotFillTheHeap() throws Exception {
+        assertThat(passThroughASmallHeap("""
+                parts = b'3000000\\n' + b'0\\n0\\n' * 3000000
+                member = TarInfo('data/file'); member.size = len(parts)
+                member.pax_headers = {'GNU.sparse.major': '1', 'GNU.sparse.realsize': '1'}
+                tar.addfile(member, io.BytesIO(parts))
+                """)).contains("more parts than there is memory for");
     }
 
     @Test

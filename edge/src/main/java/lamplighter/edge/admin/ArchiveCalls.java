@@ -18,6 +18,7 @@ import lamplighter.node.admin.Exchange;
 import lamplighter.node.admin.Scope;
 import lamplighter.node.archive.ArchiveMemory;
 import lamplighter.node.archive.ArchiveUpload;
+import lamplighter.node.archive.Listing;
 import lamplighter.node.archive.Packing;
 import lamplighter.node.archive.Spool;
 import lamplighter.node.operations.VolumeJson;
@@ -64,7 +65,7 @@ final class ArchiveCalls {
             Thread.ofPlatform().daemon().name("archive").start(() -> {
                 try {
                     transfer.run(exchange);
-                } catch (CompletionException e) {
+                } catch (CompletionException | OperatorException e) {
                     Calls.report(exchange, e);
                 } catch (IOException | RuntimeException e) {
                     LOG.log(WARNING, "the archive of app " + exchange.rest() + " was given up: " + e);
@@ -81,10 +82,10 @@ final class ArchiveCalls {
         long needed = ArchiveMemory.of(changes.operate(operator -> VolumeReport.of(operator.context(), app), exchange)
                 .join());
         if (needed > Runtime.getRuntime().maxMemory() / 2 / MOST_AT_ONCE) {
-            throw new CompletionException(new OperatorException(
+            throw new OperatorException(
                     OperatorException.Kind.FAILED,
                     "a volume of that size may need %s of this edge's memory, which is too much; use the command"
-                            .formatted(Amounts.size(needed))));
+                            .formatted(Amounts.size(needed)));
         }
     }
 
@@ -103,8 +104,9 @@ final class ArchiveCalls {
                                 operator -> Export.of(operator.context(), app, spool, evenIfOlder, whileAwaited),
                                 exchange)
                         .join();
+                var listing = new Listing(export);
                 try (Download download = exchange.download("application/x-tar")) {
-                    new Packing(export, spool, new BufferedOutputStream(download, 1 << 16), (_, _) -> {}).run();
+                    new Packing(listing, spool, new BufferedOutputStream(download, 1 << 16), (_, _) -> {}).run();
                     download.finish();
                 }
             }

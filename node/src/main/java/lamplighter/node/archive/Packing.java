@@ -4,16 +4,11 @@ import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lamplighter.node.archive.Listing.Named;
 import lamplighter.operator.volumes.Download;
-import lamplighter.operator.volumes.Export;
-import lamplighter.volume.tree.Entry;
 import lamplighter.volume.tree.Folder;
 import lamplighter.volume.tree.Inode;
 import lamplighter.volume.tree.Owner;
@@ -23,35 +18,32 @@ import lamplighter.volume.tree.Symlink;
 import lamplighter.volume.tree.Tree;
 
 /**
- * Writes a copied volume as an archive: the app's folders, or all that is kept if it has none. Sockets are left out, as tar does.
+ * Writes a copied volume as an archive.
  *
  * <p>BusyBox's tar needs zeros in place of holes. It gets them if the volume would then still fit its quota, which bounds the archive.
  */
 public final class Packing {
     private static final int CHUNK = 1 << 20;
 
-    private record Named(String path, Inode inode) {}
-
     private final Tree tree;
-    private final List<String> folders;
+    private final List<Named> members;
     private final long quota;
     private final TarWriter archive;
     private final Spool spool;
     private final Download.Meter meter;
-    private final Map<Inode, String> firstNames = new HashMap<>();
+    private final Map<Inode, Named> firstNames = new HashMap<>();
     private final ByteBuffer buffer = ByteBuffer.allocate(CHUNK);
 
-    public Packing(Export export, Spool spool, OutputStream out, Download.Meter meter) {
-        tree = export.copy().soundIndex().tree();
-        folders = export.folders();
-        quota = export.quota();
+    public Packing(Listing listing, Spool spool, OutputStream out, Download.Meter meter) {
+        tree = listing.tree;
+        members = listing.members;
+        quota = listing.export.quota();
         this.spool = spool;
         archive = new TarWriter(out);
         this.meter = meter;
     }
 
     public void run() throws IOException {
-        List<Named> members = walk();
         long holes = members.stream()
                 .map(Named::inode)
                 .distinct()
@@ -61,48 +53,19 @@ public final class Packing {
         boolean fillsHoles = holes <= quota - tree.usage().bytes();
         meter.add(0, tree.usage().bytes() + (fillsHoles ? holes : 0));
         for (Named member : members) {
-            write(member.path(), member.inode(), fillsHoles);
+            write(member, fillsHoles);
         }
         archive.finish();
     }
 
-    private List<Named> walk() {
-        var members = new ArrayList<Named>();
-        Deque<Named> waiting = new ArrayDeque<>();
-        for (String folder : folders.isEmpty() ? List.of("") : folders) {
-            List<String> path = Unpacking.namesIn(Member.asBytes(folder));
-            Inode found = tree.root();
-            for (String name : path) {
-                found = found instanceof Folder parent ? parent.child(name) : null;
-            }
-            if (found != null) {
-                waiting.add(new Named(String.join("/", path), found));
-            }
-        }
-        for (Named next = waiting.poll(); next != null; next = waiting.poll()) {
-            if (next.inode() instanceof Folder folder) {
-                String path = next.path().isEmpty() ? "" : next.path() + "/";
-                if (!path.isEmpty() && !folder.isPlaceholder()) {
-                    members.add(new Named(path, folder));
-                }
-                var entries = new ArrayList<Entry>();
-                entries.addAll(folder.oldestFirst());
-                entries.removeIf(entry -> path.isEmpty() && entry.name().equals(Tree.STAGING));
-                entries.sort(Comparator.comparing(Entry::name).reversed());
-                entries.forEach(entry -> waiting.push(new Named(path + entry.name(), entry.inode())));
-            } else if ((next.inode().mode() & Inode.TYPE) != Inode.SOCKET) {
-                members.add(next);
-            }
-        }
-        return members;
-    }
-
-    private void write(String path, Inode inode, boolean fillsHoles) throws IOException {
-        String first = inode.links() > 1 ? firstNames.putIfAbsent(inode, path) : null;
+    private void write(Named member, boolean fillsHoles) throws IOException {
+        String path = member.path();
+        Inode inode = member.inode();
+        Named first = inode.links() > 1 ? firstNames.putIfAbsent(inode, member) : null;
         if (inode instanceof Folder) {
             begin(path, Member.Kind.FOLDER, "", inode);
         } else if (first != null) {
-            begin(path, Member.Kind.HARD_LINK, first, inode);
+            begin(path, Member.Kind.HARD_LINK, first.path(), inode);
         } else if (inode instanceof Symlink link) {
             begin(path, Member.Kind.SYMLINK, link.target(), inode);
         } else if (inode instanceof RegularFile file) {

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class TarReader {
     private static final int MOST_EXTENDED_BYTES = 1 << 20;
-    private static final int MOST_PARTS = 4_000_000;
+
+    /** Each takes about 40 bytes, and they may have a tenth of the heap, which an edge shares with its visitors. */
+    private static final long MOST_PARTS =
+            Math.min(4_000_000, Runtime.getRuntime().maxMemory() / 400);
+
     private static final String CUT_SHORT = "it ends too soon";
     private static final String SPARSE = "GNU.sparse.";
 
@@ -190,7 +194,7 @@ final class TarReader {
     }
 
     private static void add(List<Member.Part> parts, long offset, long length) throws BadArchive {
-        BadArchive.when(parts.size() == MOST_PARTS, "a sparse file has too many parts");
+        BadArchive.when(parts.size() == MOST_PARTS, "a sparse file has more parts than there is memory for");
         parts.add(new Member.Part(offset, length));
     }
 
