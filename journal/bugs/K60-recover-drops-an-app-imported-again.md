@@ -13,6 +13,11 @@ That left one case. If the catalog went back to the moment in which the deletion
 
 **Fix, in 0.7.0.** An import refuses the id of a deleted app, even with `--adopt`. Skipping the drop where the slot has the deletion's fence lost on paper: taking the app's hostnames leaves the same fence.
 
-**What is left.** The catalog forgets a deleted id after 10,000 versions, or once another app of that name is made in its slot. The case then needs an import of that id, and a store that goes back past both.
+That left more than it seemed. The catalog forgets a deleted id in time, and `restore --app` brings one back at once. A test showed `recover` dropping such an app's new state in silence, in each of four placements.
 
-**Test.** `TornCopyTest.anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState` and `AppIdsTest.aDeletedAppsIdNeverReturns`.
+**Fix, in 0.7.1.** `recover` finishes a deletion only in the deletion's own slots, and only if the binding shows nothing later: no fence above the catalog's version, and no sign that the state was dropped once already.
+Any other state comes back as an app with no hostname. A deletion that was merely interrupted is finished as before.
+
+**What is left,** by reading. If no node notices that the catalog went back, and nobody runs `recover`, an edge may finish the deletion. That is [K8](K8-unnoticed-restore.md).
+
+**Tests.** In `TornCopyTest`, those from `anAppThatWasImportedAgainAfterItsDeletionKeepsItsNewState` to `butADeletionThatWasOnlyInterruptedIsFinished`, and `AppIdsTest.aDeletedAppsIdNeverReturns`.

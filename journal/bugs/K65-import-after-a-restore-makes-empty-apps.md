@@ -13,6 +13,8 @@ That left a catalog which `recover` took from an old disk: an import of a later 
 
 **Fix, in 0.7.0.** Nothing tells an old disk from a current one, so `recover` marks every catalog that it could read whole. No import needs to mend such a catalog. One that has lost rows is marked only if state is lost too, as before.
 
-**What is left.** An old disk that has also lost its catalog and that catalog's spare copy.
+**What is left** is an old disk that has also lost its catalog and that catalog's spare copy. Take two histories with the same export. In one, an app was made after the disk's time, and committed. In the other the disk is current, and the app never committed.
+Only the catalog named it there, so the bucket is the same in both. The import must mend the second, and so accepts the first. A flag that every such import had to carry would be given in both.
+`TornCopyTest.anAppThatIsNewerThanAnOldDiskWithNoCatalogDoesNotComeBackEmpty` is expected to fail.
 
 **Test.** `BackupTest.anAppThatIsNewerThanTheBackupComesBackEmptyOnlyOnTheOperatorsWord`, and `TornCopyTest.anAppThatIsNewerThanAnOldDiskComesBackEmptyOnlyOnTheOperatorsWord`.

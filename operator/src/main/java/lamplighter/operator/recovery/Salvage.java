@@ -22,6 +22,8 @@ import lamplighter.protocol.state.app.AppId;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.Binding;
+import lamplighter.protocol.state.binding.Fences;
+import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.SavedState;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.CatalogHead;
@@ -273,12 +275,22 @@ final class Salvage {
         }
     }
 
-    /** Whether the copy may be of a later import under the same id, which this catalog has lost. A deletion leaves a fence in its slot. */
+    /** Whether the copy may be of a later restore or import under the same id, which this catalog has lost. A deletion leaves a fence in its slot. */
     private boolean mayFollow(AppRow deleted, Copy copy) {
-        return deleted.isGone()
-                && !copy.isLost()
-                && (copy.slot() != deleted.slot()
-                        || copy.fence() > rebuild.catalog().head().orElseThrow().recovered());
+        CatalogHead head = rebuild.catalog().head().orElseThrow();
+        if (copy.isLost()) {
+            return false;
+        } else if (deleted.isGone()) {
+            return copy.slot() != deleted.slot() || copy.fence() > head.recovered();
+        }
+        // The deletion was under way. It is finished only in its own slots, and only if they show nothing that came
+        // after it.
+        Fences fences = requireNonNull(rebuild.found(copy.slot())).fences();
+        boolean isItsSlot = copy.slot() == deleted.slot()
+                || (deleted.move() != null && copy.slot() == deleted.move().other());
+        return !isItsSlot
+                || fences.highest() > head.version()
+                || fences.show(new Order.Drop(deleted.id(), deleted.version()));
     }
 
     private static Optional<Copy> latest(List<Copy> found) {

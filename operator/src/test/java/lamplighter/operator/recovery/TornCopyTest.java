@@ -3,6 +3,7 @@ package lamplighter.operator.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.Base64;
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 import lamplighter.operator.Progress;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
+import lamplighter.operator.backup.AppRestore;
+import lamplighter.operator.backup.ArchiveInMemory;
+import lamplighter.operator.backup.Backup;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.operator.hosts.HostChanges;
 import lamplighter.operator.hosts.Permits;
@@ -28,6 +32,9 @@ import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.catalog.CatalogHead;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plain copy of a running fleet's bucket has each object from another moment. */
 class TornCopyTest {
@@ -121,6 +128,70 @@ class TornCopyTest {
 
         cluster.add(SHOP, SHOP);
         assertThat(cluster.state(SHOP)).isEqualTo("since the import");
+    }
+
+    /** Each app that is made meanwhile takes a turn in the deal, so the restored app comes to each slot. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void soDoesOneThatWasRestoredThoughTheCatalogGoesBackIntoItsDeletion(int madeMeanwhile) {
+        var backup = new ArchiveInMemory(new TreeMap<>());
+        world.await(Backup.run(cluster.context, backup, Progress.NONE));
+        var deletion = cluster.changes.deleteApp(SHOP);
+        world.runUntil(() -> cluster.catalog().app(SHOP).isDeleting());
+        Runnable olderCatalog = copy(CatalogHead.KEY);
+        Runnable olderSpare = () -> world.erase(CatalogHead.COPY_KEY);
+        world.await(deletion);
+        IntStream.range(0, madeMeanwhile).forEach(app -> cluster.add(app + ".example", null));
+        world.await(
+                new AppRestore(backup, SHOP, Progress.NONE).run(cluster.context, cluster.changes, null, false, false));
+        cluster.commit(SHOP, "since the restore");
+
+        assertThat(recoverFrom(() -> List.of(olderCatalog, olderSpare).forEach(Runnable::run))
+                        .losses())
+                .anyMatch(loss -> loss.contains(SHOP));
+
+        cluster.add(SHOP, SHOP);
+        assertThat(cluster.state(SHOP)).isEqualTo("since the restore");
+    }
+
+    @Test
+    void butADeletionThatWasOnlyInterruptedIsFinished() {
+        AppId id = cluster.routed(SHOP).app().id();
+        stop();
+        TestWorld.Machine deleter = world.machine("deleter");
+        var _ = new HostChanges(deleter.context()).deleteApp(SHOP);
+        world.runUntil(() -> cluster.catalog().app(SHOP).isDeleting());
+        deleter.kill();
+
+        assertThat(recoverFrom(() -> {}).losses()).isEmpty();
+
+        assertThat(cluster.catalog().app(SHOP)).isNull();
+        assertThat(text(Binding.key(0))).doesNotContain(id.text());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/K65-import-after-a-restore-makes-empty-apps.md", withExceptions = Gap.class)
+    void anAppThatIsNewerThanAnOldDiskWithNoCatalogDoesNotComeBackEmpty() {
+        Runnable oldDisk = world.backUp();
+        cluster.add("later.example", null);
+        cluster.commit("later.example", "confirmed");
+        var export = List.of(new Assignment(
+                "later.example",
+                "later.example",
+                cluster.routed("later.example").app().id()));
+        recoverFrom(() -> {
+            oldDisk.run();
+            List.of(CatalogHead.KEY, CatalogHead.COPY_KEY).forEach(world::erase);
+        });
+
+        if (catchThrowable(() -> world.await(cluster.changes.add(export, new Permits(false, false), Progress.NONE)))
+                == null) {
+            throw new Gap();
+        }
+    }
+
+    private static final class Gap extends AssertionError {
+        private static final long serialVersionUID = 1;
     }
 
     @Test
