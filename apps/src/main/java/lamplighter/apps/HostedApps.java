@@ -367,8 +367,13 @@ public final class HostedApps implements Apps {
     }
 
     @Override
+    public List<VolumeUse.Loss> lostWrites() {
+        return box.volumes.lost.latest();
+    }
+
+    @Override
     public void inheritLostWrites(List<VolumeUse.Loss> losses) {
-        traffic.execute(() -> box.volumes.lost.inherit(losses));
+        box.volumes.lost.inherit(losses);
         // A beat that lacked them would make a command take them for new in the next.
         usage = usage.with(VolumeUse.NONE.losing(losses));
     }

@@ -62,6 +62,11 @@ public interface Keeper {
         /** The last change that output waits for, even one that the app has only just made. It is out of reach once the volume has failed. */
         long written();
 
+        /** The app's last change, lazy or not. It outlasts the volume and its keeper. */
+        default long changed() {
+            return written();
+        }
+
         /** The last change that is in the bucket. It is negative until the volume is opened, and not held. */
         long saved();
 

@@ -163,7 +163,7 @@ public final class LoadedVolume {
     private int files;
     private long uncountedSaves;
 
-    /** The most changes that it has been seen to have. Its counter tells nothing once its keeper has died. */
+    /** The most changes that it has been seen to have. A keeper of 0.7.0 wipes its count when the volume fails. */
     private long seenChanges;
 
     private LoadedVolume(Scheduler traffic, AppVolume volume, Function<Keeper.Listener, Keeper.Volume> source) {
@@ -232,7 +232,7 @@ public final class LoadedVolume {
 
     /** Once it has nothing left to save, its keeper may still tidy the bucket. */
     void close() {
-        see(written());
+        see(kept.changed());
         if (isOpen() && isSettled()) {
             kept.close();
         } else {
@@ -501,6 +501,7 @@ public final class LoadedVolume {
 
     private void ended(Keeper.Cause cause, String reason) {
         if (end == null) {
+            see(kept.changed());
             state = State.ENDED;
             end = new End(cause, reason);
             review();
@@ -536,9 +537,11 @@ public final class LoadedVolume {
         return !isMounted && saved >= Math.max(lastChanges, written());
     }
 
-    /** Whether a run that could act is known to have made changes that are not in the bucket. */
+    /** Whether a run that could act has made changes that are not in the bucket, or had a mapping whose stores were never looked at. */
     boolean lacksChanges() {
-        return !isProvisional && isSaved(0) && !isSaved(Math.max(seenChanges, lastChanges));
+        return !isProvisional
+                && isSaved(0)
+                && (!isSaved(Math.max(seenChanges, lastChanges)) || (isMounted && kept.nextWriteBack() > 0));
     }
 
     /** Whether anything was written since it was opened. */

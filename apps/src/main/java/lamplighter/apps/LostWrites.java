@@ -1,9 +1,10 @@
 package lamplighter.apps;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The writes that a box has been forced to give up. It says so in its log and in its beats, where commands look (rule 28). */
 final class LostWrites {
     private static final Duration LOOK_GAP = Duration.ofMillis(100);
-    private static final int MOST_TOLD = 16;
 
     /** The first beat to land after a survey may have been sent before it. */
     private static final int BEATS = 2;
@@ -22,7 +22,7 @@ final class LostWrites {
     private final BoxContext box;
     private final Scheduler traffic;
     private final AppEvents events;
-    private final Deque<Loss> losses = new ArrayDeque<>(0);
+    private final AtomicReference<List<Loss>> losses = new AtomicReference<>(List.of());
     private boolean isSurveyed = true;
 
     LostWrites(BoxContext box, AppHost host) {
@@ -33,23 +33,27 @@ final class LostWrites {
 
     void note(AppRef app, String why) {
         events.lostWrites(app.name(), why);
-        losses.add(new Loss(app.name(), AppHealth.shortened(why), traffic.now().nanos()));
+        var loss = new Loss(app.name(), AppHealth.shortened(why), traffic.now().nanos(), null);
+        losses.updateAndGet(earlier -> Loss.join(earlier, List.of(loss)));
         isSurveyed = false;
-        if (losses.size() > MOST_TOLD) {
-            losses.remove();
-        }
     }
 
-    /** From an earlier agent, which had the same clock. */
+    /** From an earlier agent, which had the same clock. Any thread may call. */
     void inherit(List<Loss> earlier) {
-        losses.addAll(earlier);
+        losses.updateAndGet(later -> Loss.join(earlier, later));
+    }
+
+    /** Any thread may ask. */
+    List<Loss> latest() {
+        return requireNonNull(losses.get());
     }
 
     /** For the next beats. */
     List<Loss> survey() {
         isSurveyed = true;
-        losses.removeIf(loss -> new LocalTick(loss.at()).plus(Loss.TOLD_FOR).isBefore(traffic.now()));
-        return List.copyOf(losses);
+        return losses.updateAndGet(all -> all.stream()
+                .filter(loss -> traffic.now().isBefore(new LocalTick(loss.at()).plus(Loss.TOLD_FOR)))
+                .toList());
     }
 
     /** Goes on once the bucket has a beat with every loss so far, or nobody waits for an answer any more. */

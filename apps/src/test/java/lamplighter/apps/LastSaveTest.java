@@ -14,7 +14,6 @@ import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.beat.VolumeUse;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A living box gives up no write (rule 28). */
 class LastSaveTest {
@@ -217,17 +216,36 @@ class LastSaveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = JobTest.Gap.class)
     void aChangeJustBeforeTheKeepersDeathIsCalledALossToo() {
         wake(shop);
 
-        cannotSave().end(Keeper.Cause.FAILED);
+        aLossIsToldOnceTheKeeperDies(cannotSave());
+    }
+
+    @Test
+    void soIsALazyOne() {
+        wake(shop);
+        keeper.loaded.getLast().writeLazily();
+
+        aLossIsToldOnceTheKeeperDies(keeper.loaded.getLast());
+    }
+
+    @Test
+    void andAStoreIntoAMapping() {
+        wake(shop);
+        keeper.loaded.getLast().store(1);
+
+        aLossIsToldOnceTheKeeperDies(keeper.loaded.getLast());
+    }
+
+    private void aLossIsToldOnceTheKeeperDies(TestKeeper.Kept files) {
+        files.end(Keeper.Cause.FAILED);
         box.pass(2);
 
-        VolumeUse told = box.apps.usage().volumes();
-        if (told == null || told.lost().isEmpty()) {
-            throw new JobTest.Gap();
-        }
+        assertThat(box.apps.usage().volumes())
+                .isNotNull()
+                .extracting(told -> told.lost().size())
+                .isEqualTo(1);
     }
 
     @Test

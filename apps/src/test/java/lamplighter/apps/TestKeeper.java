@@ -67,6 +67,7 @@ final class TestKeeper implements Keeper {
         private final String id;
         private Listener listener;
         private long written;
+        private long changed;
         private long saved = -1;
         private boolean hasEnded;
         private boolean isHeld;
@@ -118,6 +119,17 @@ final class TestKeeper implements Keeper {
 
         void write() {
             written += hasEnded ? 0 : 1;
+            changed = hasEnded ? changed : written;
+        }
+
+        /** No output waits for it. */
+        void writeLazily() {
+            changed = written + 1;
+        }
+
+        @Override
+        public long changed() {
+            return changed;
         }
 
         /** A real keeper's counter rises at any instant, and word of that comes later. */

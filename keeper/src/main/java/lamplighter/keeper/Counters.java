@@ -55,7 +55,8 @@ public final class Counters {
     private static final long WAITED_IN_CALLS = 96;
 
     private static final long SAVES = 104;
-    private static final int BYTES = 112;
+    private static final long CHANGED = 112;
+    private static final int BYTES = 120;
     private static final int FUTEX_OWNER_DIED = 0x4000_0000;
 
     /** They let nothing pass. */
@@ -104,6 +105,11 @@ public final class Counters {
         return hasOwnerDied() ? Long.MAX_VALUE : (long) LONG.getVolatile(memory, WRITTEN);
     }
 
+    /** The app's last change, lazy or not. It stays true when the volume fails or its keeper dies, except in a keeper of 0.7.0. */
+    public long changed() {
+        return (long) LONG.getVolatile(memory, memory.byteSize() < BYTES ? WRITTEN : CHANGED);
+    }
+
     /** The last change that is in the bucket. */
     public long saved() {
         return (long) LONG.getVolatile(memory, SAVED);
@@ -147,6 +153,10 @@ public final class Counters {
 
     void setWritten(long written) {
         LONG.setVolatile(memory, WRITTEN, written);
+    }
+
+    void setChanged(long changed) {
+        LONG.setVolatile(memory, CHANGED, changed);
     }
 
     void setNextWriteBack(long number) {

@@ -398,7 +398,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     @Override
     public void changed() {
         if (loaded != null && counters != null) {
-            counters.setWritten(loaded.index().tree().progress().written());
+            Progress progress = loaded.index().tree().progress();
+            counters.setChanged(progress.changed());
+            counters.setWritten(progress.written());
             requireNonNull(writeBacks).changed();
             if (saver != null) {
                 saver.changed();

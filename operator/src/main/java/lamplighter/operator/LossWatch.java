@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.beat.VolumeUse.Loss;
+import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,33 @@ public final class LossWatch {
         return over(() -> read(session, boxes), apps, command);
     }
 
+    /**
+     * An evicted box tells of its losses in its own seal. If another has sealed it, what it had not saved cannot be known.
+     *
+     * @param member null if the box has left the fleet
+     */
+    public static <T> CompletableFuture<T> overEviction(
+            Session session, @Nullable Member member, Supplier<CompletableFuture<T>> command) {
+        if (member == null) {
+            return command.get();
+        }
+        return over(session, List.of(member.box()), _ -> true, command)
+                .thenCompose(result -> new Beats(session).read(member.box()).thenApply(stored -> {
+                    int open = stored.map(Beats.Stored::beat)
+                            .filter(beat ->
+                                    beat.isSealed() && beat.incarnation().equals(member.incarnation()))
+                            .map(beat -> beat.load().usage().volumes())
+                            .map(VolumeUse::open)
+                            .orElse(0);
+                    if (open > 0) {
+                        throw OperatorException.conflict(
+                                "that is done, but %s was silent, with %d open volumes: whatever their apps wrote after the last save is lost. No reply had confirmed it"
+                                        .formatted(member.box(), open));
+                    }
+                    return result;
+                }));
+    }
+
     private static <T> CompletableFuture<T> over(
             Supplier<CompletableFuture<List<Loss>>> losses,
             Predicate<String> apps,
@@ -50,7 +78,7 @@ public final class LossWatch {
         return losses.get()
                 .thenCompose(before -> command.get()
                         .thenCompose(result -> losses.get().thenApply(after -> {
-                            after.removeIf(loss -> before.contains(loss) || !apps.test(loss.app()));
+                            after.removeIf(loss -> loss.isAmong(before) || !apps.test(loss.app()));
                             if (!after.isEmpty()) {
                                 throw OperatorException.conflict("that is done, but "
                                         + after.stream().map(Loss::text).collect(joining("; ")));
@@ -66,9 +94,8 @@ public final class LossWatch {
                         boxes,
                         box -> new Beats(session)
                                 .read(box)
-                                .thenAccept(stored -> stored.map(found ->
-                                                found.beat().load().usage().volumes())
-                                        .map(VolumeUse::lost)
+                                .thenAccept(stored -> stored.map(
+                                                found -> found.beat().load().lostWrites())
                                         .ifPresent(losses::addAll)))
                 .thenApply(_ -> losses);
     }

@@ -144,6 +144,11 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
         }
 
         @Override
+        public long changed() {
+            return counters.changed();
+        }
+
+        @Override
         public long saved() {
             return counters.saved();
         }

@@ -119,9 +119,13 @@ public final class Draining {
         return Session.once(context, session -> {
             var draining = new Draining(session, "evict", DrainTarget.boxes(List.of(box)), progress);
             var checks = new DrainChecks(session, draining.target);
-            return checks.checkKnown()
-                    .thenCompose(meanwhile -> draining.evict(box, meanwhile, limit))
-                    .thenCompose(_ -> draining.awaitEmpty(limit));
+            return checks.checkKnown().thenCompose(meanwhile -> {
+                Member member = session.rosters().roster().named(box);
+                return LossWatch.overEviction(
+                        session,
+                        member,
+                        () -> draining.evict(box, meanwhile, limit).thenCompose(_ -> draining.awaitEmpty(limit)));
+            });
         });
     }
 

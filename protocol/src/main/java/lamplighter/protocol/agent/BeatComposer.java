@@ -9,6 +9,7 @@ import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.KnownFormats;
 import lamplighter.protocol.state.beat.LoadNews;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
@@ -76,7 +77,7 @@ final class BeatComposer {
                 now.isBefore(born.plus(Timings.LONGEST_LEASE)) ? vacancy.replaced() : null,
                 strikes,
                 now.since(born).toMillis(),
-                news.number(load),
+                news.number(now.isBefore(born.plus(VolumeUse.Loss.TOLD_FOR)) ? load.withLosses(vacancy.lost()) : load),
                 witnesses,
                 follower.revisionClock().offsets(now),
                 follower.mark().reckon(now),

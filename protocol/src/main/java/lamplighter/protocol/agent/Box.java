@@ -372,7 +372,16 @@ public final class Box {
 
     private void claimName(Context claim) {
         if (cutTested.isDone()) {
-            new NameClaim(claim, profile.box(), past, cutOff, follower, surroundings.logbook(), this::incarnate).look();
+            new NameClaim(
+                            claim,
+                            profile.box(),
+                            past,
+                            cutOff,
+                            apps.lostWrites(),
+                            follower,
+                            surroundings.logbook(),
+                            this::incarnate)
+                    .look();
         } else {
             Futures.then(claim.scheduler(), cutTested, _ -> claimName(claim));
         }
@@ -480,7 +489,7 @@ public final class Box {
 
     private void sealAndStop(String incarnation, String cause, boolean crashed) {
         Context last = running.context();
-        OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, () -> afterHalt(this::stop));
+        OwnSeal.seal(last, profile.box(), incarnation, cause, crashed, apps.lostWrites(), () -> afterHalt(this::stop));
         last.after(LAST_SEAL_TIMEOUT, () -> afterHalt(this::stop));
     }
 

@@ -33,7 +33,6 @@ import lamplighter.protocol.state.beat.Beat;
 import lamplighter.protocol.state.beat.KnownFormats;
 import lamplighter.protocol.state.beat.Starts;
 import lamplighter.protocol.state.beat.Usage;
-import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.Profile;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.link.HeirNote;
@@ -230,7 +229,8 @@ final class Incarnation {
                 profile,
                 known.epoch(),
                 follower.revisionClock().save(),
-                new NameClaim.Vacancy(null, first.follows(), null, stated, first.since(), null, null, null, List.of()),
+                new NameClaim.Vacancy(
+                        null, first.follows(), null, stated, first.since(), null, null, null, List.of(), first.lost()),
                 composer.born,
                 beatWriter.save(),
                 lease.save(),
@@ -244,7 +244,7 @@ final class Incarnation {
                 vouching.threeWitnessesAt(),
                 holdings.leftToOthers(),
                 holdings.formerSlots(),
-                requireNonNullElse(apps.usage().volumes(), VolumeUse.NONE).lost(),
+                apps.lostWrites(),
                 vouching.save());
     }
 

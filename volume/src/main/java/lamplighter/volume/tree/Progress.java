@@ -43,6 +43,11 @@ public final class Progress {
         return written;
     }
 
+    /** What {@link #due} was after the app's last change, lazy or not. */
+    public long changed() {
+        return Math.max(written, lazilyWritten);
+    }
+
     /** Changes to what these match hold no reply. See {@link Glob}. */
     public void setLazy(List<String> globs) {
         lazy = globs.stream().map(Glob::new).toList();
@@ -55,7 +60,7 @@ public final class Progress {
 
     /** The app has synced a file or a folder. Output waits for all lazy changes so far, since a head cannot hold one without the others. */
     public void sync() {
-        written = Math.max(written, lazilyWritten);
+        written = changed();
     }
 
     /** Whether a change to the file would be saved soon. */

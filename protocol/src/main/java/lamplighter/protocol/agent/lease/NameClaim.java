@@ -1,5 +1,7 @@
 package lamplighter.protocol.agent.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import lamplighter.protocol.kernel.calls.RetriedReads;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.state.app.Saves;
 import lamplighter.protocol.state.beat.Beat;
+import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.cluster.BoxState;
 import lamplighter.protocol.state.cluster.Timings;
 import lamplighter.protocol.state.roster.Departure;
@@ -34,6 +37,7 @@ public final class NameClaim {
      * @param since the epoch that admitted the last incarnation, or today's if none did
      * @param sequences those of the last incarnation, whose beat no warden may have read
      * @param saves what that beat told of volumes, which no heir may have read
+     * @param lost the writes that this name's incarnations have given up in the last hour
      */
     public record Vacancy(
             @Nullable ETag tag,
@@ -44,7 +48,8 @@ public final class NameClaim {
             @Nullable Sequences sequences,
             @Nullable String cutOff,
             Beat.@Nullable Replaced replaced,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Saves> saves) {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Saves> saves,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<VolumeUse.Loss> lost) {}
 
     private static final int FOLLOWS_KEPT = 32;
 
@@ -52,6 +57,7 @@ public final class NameClaim {
     private final String box;
     private final List<String> ownPast;
     private final @Nullable String cutOff;
+    private final List<VolumeUse.Loss> ownLosses;
     private final RosterFollower follower;
     private final Predecessor predecessor;
     private final Consumer<Vacancy> vacant;
@@ -60,12 +66,14 @@ public final class NameClaim {
     /**
      * @param ownPast incarnations that this agent has run and stopped, newest first
      * @param cutOff the last of them that was sealed only for want of the bucket
+     * @param ownLosses the writes that they gave up
      */
     public NameClaim(
             Context context,
             String box,
             List<String> ownPast,
             @Nullable String cutOff,
+            List<VolumeUse.Loss> ownLosses,
             RosterFollower follower,
             Logbook logbook,
             Consumer<Vacancy> vacant) {
@@ -73,6 +81,7 @@ public final class NameClaim {
         this.box = box;
         this.ownPast = ownPast;
         this.cutOff = cutOff;
+        this.ownLosses = ownLosses;
         this.follower = follower;
         predecessor = new Predecessor(context, follower, logbook);
         this.vacant = vacant;
@@ -94,7 +103,7 @@ public final class NameClaim {
         Beat beat = found == null ? null : Beat.decode(box, found.body()).orElse(null);
         if (found == null || beat == null) {
             // If that was a member's beat, the roster keeps the member until its longest lease is over.
-            vacate(found == null ? null : found.tag(), List.of(), null, 0, 0, null, null, List.of());
+            vacate(found == null ? null : found.tag(), List.of(), null, 0, 0, null, null, List.of(), List.of());
         } else {
             judge(beat, found);
         }
@@ -120,10 +129,17 @@ public final class NameClaim {
                     beat.admitted(),
                     beat.sequences(),
                     beat.asReplaced(),
-                    beat.saves());
+                    beat.saves(),
+                    lossesAfter(beat, stored));
         } else if (!beat.isSealed() && ownPast.contains(beat.incarnation())) {
             OwnSeal.seal(
-                    context, box, beat.incarnation(), "it had stopped, and its agent started anew", false, this::look);
+                    context,
+                    box,
+                    beat.incarnation(),
+                    "it had stopped, and its agent started anew",
+                    false,
+                    ownLosses,
+                    this::look);
         } else if (leaseEnds != null && !leaseRuns && Predecessor.stampsAgree(beat, stored)) {
             predecessor.seal(beat, stored.tag(), this::found);
         } else {
@@ -150,6 +166,14 @@ public final class NameClaim {
                 && (member == null || !member.incarnation().equals(beat.incarnation()));
     }
 
+    private List<VolumeUse.Loss> lossesAfter(Beat sealed, GetResult.Found stored) {
+        return VolumeUse.Loss.join(sealed.load().lostWrites(), ownLosses).stream()
+                .map(loss -> loss.passedOn(stored.modified()))
+                .filter(loss ->
+                        stored.now().since(requireNonNull(loss.sealed())).compareTo(VolumeUse.Loss.TOLD_FOR) < 0)
+                .toList();
+    }
+
     private static int strikesAfter(Beat sealed) {
         return sealed.verdict() != null && sealed.verdict().crashed() ? sealed.strikes() + 1 : 0;
     }
@@ -162,7 +186,8 @@ public final class NameClaim {
             long admitted,
             @Nullable Sequences sequences,
             Beat.@Nullable Replaced replaced,
-            List<Saves> saves) {
+            List<Saves> saves,
+            List<VolumeUse.Loss> lost) {
         vacant.accept(new Vacancy(
                 tag,
                 Stream.of(
@@ -178,6 +203,7 @@ public final class NameClaim {
                 sequences,
                 cutOff,
                 replaced,
-                saves));
+                saves,
+                lost));
     }
 }

@@ -241,6 +241,11 @@ public interface Apps {
     /** The same for a save of another incarnation than this one. So it counts against an opening that has been made, too. */
     default void anotherOwnerSaved(String incarnation, VolumeMark mark) {}
 
+    /** Those of the last hour, up to this instant. Its {@link #usage} has them only after the next survey. */
+    default List<VolumeUse.Loss> lostWrites() {
+        return List.of();
+    }
+
     /** From the agent that this one replaces. Its {@link #usage} goes on telling of them. */
     default void inheritLostWrites(List<VolumeUse.Loss> losses) {}
 

@@ -213,6 +213,36 @@ public record Beat(
                     inherited);
         }
 
+        public List<VolumeUse.Loss> lostWrites() {
+            return usage.volumes() == null ? List.of() : usage.volumes().lost();
+        }
+
+        /** With these before its own. */
+        public Load withLosses(List<VolumeUse.Loss> earlier) {
+            VolumeUse own = Objects.requireNonNullElse(usage.volumes(), VolumeUse.NONE);
+            return earlier.isEmpty() ? this : with(own.losing(VolumeUse.Loss.join(earlier, own.lost())));
+        }
+
+        private Load with(VolumeUse volumes) {
+            return new Load(
+                    slots,
+                    digest,
+                    usage.with(volumes),
+                    apps,
+                    starts,
+                    kept,
+                    closed,
+                    trouble,
+                    keys,
+                    provesAccess,
+                    news,
+                    sequences,
+                    recovering,
+                    readiness,
+                    copies,
+                    saves);
+        }
+
         /** What the box's next beat says, if its size shows that it is idle. */
         public Load idle() {
             var proof = new Starts(starts.proven(), List.of(), List.of(), List.of());
@@ -380,6 +410,12 @@ public record Beat(
         return ended(BoxState.SEALED, new Verdict(write, evicted ? cause() : cause, crashed && !evicted, null), null);
     }
 
+    /** For an agent that seals its own incarnation. Only it can say that no volume is open any more, and what was given up. */
+    public Beat withVolumesClosed(List<VolumeUse.Loss> lost) {
+        Load last = load.with(VolumeUse.NONE.losing(VolumeUse.Loss.join(load.lostWrites(), lost)));
+        return with(state, last, witnesses, verdict);
+    }
+
     /** Sealed on time, though nothing proves that the box has stopped riding on that term. */
     public Beat sealedUnconfirmed(String write, String cause, WitnessTerm term) {
         return ended(BoxState.SEALED, requireNonNull(sealed(write, cause, true).verdict()), term);
@@ -409,6 +445,10 @@ public record Beat(
     }
 
     private Beat ended(BoxState end, Verdict reason, @Nullable WitnessTerm term) {
+        return with(end, load, term, reason);
+    }
+
+    private Beat with(BoxState end, Load last, @Nullable WitnessTerm term, @Nullable Verdict reason) {
         return new Beat(
                 incarnation,
                 sequence,
@@ -422,7 +462,7 @@ public record Beat(
                 replaced,
                 strikes,
                 uptimeMillis,
-                load,
+                last,
                 term,
                 sent,
                 sentAfter,

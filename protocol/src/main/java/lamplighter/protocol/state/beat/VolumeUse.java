@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import lamplighter.protocol.kernel.time.StoreTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The volumes that a box, or a fleet, has open. It is only for reports.
@@ -29,9 +31,35 @@ public record VolumeUse(
 
     private static final int MOST_EXAMPLES = 5;
 
-    /** @param at a reading of its box's own clock, which only tells one loss from another */
-    public record Loss(String app, String why, long at) {
+    /**
+     * @param at a reading of its box's own clock, which only tells one loss from another
+     * @param sealed when the incarnation that lost it was sealed, if a later one repeats it
+     */
+    public record Loss(
+            String app,
+            String why,
+            long at,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            StoreTime sealed) {
         public static final Duration TOLD_FOR = Duration.ofHours(1);
+        public static final int MOST_TOLD = 16;
+
+        public boolean isAmong(List<Loss> others) {
+            return others.stream().anyMatch(other -> other.at == at && other.app.equals(app));
+        }
+
+        /** As the successor of an incarnation that was sealed then repeats it. */
+        public Loss passedOn(StoreTime seal) {
+            return sealed == null ? new Loss(app, why, at, seal) : this;
+        }
+
+        /** The latest few of both, each once. */
+        public static List<Loss> join(List<Loss> earlier, List<Loss> later) {
+            List<Loss> all = Stream.concat(earlier.stream(), later.stream().filter(loss -> !loss.isAmong(earlier)))
+                    .toList();
+            return all.subList(Math.max(0, all.size() - MOST_TOLD), all.size());
+        }
 
         public String text() {
             return text(app, why);

@@ -392,6 +392,11 @@ public final class ModelKeeper implements Keeper {
         }
 
         @Override
+        public long changed() {
+            return Math.max(0, saved) + unsaved.size();
+        }
+
+        @Override
         public long saved() {
             return saved;
         }

@@ -19,10 +19,8 @@ import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.FleetSpec;
 import lamplighter.simulator.fleet.RunFiles;
 import lamplighter.simulator.fleet.SimulatedFleet;
-import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app shares its slot, and has a write that its box cannot save. */
 class LateSaveTest extends Incident {
@@ -109,14 +107,30 @@ class LateSaveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void soDoesAnEviction() {
         Command evict = fleet.operator().evict(box.name());
         runUntil(evict::isOver);
 
-        if (evict.succeeded()) {
-            throw new Gap("an eviction that loses a write fails");
-        }
+        assertThat(evict.wasRefusedWith("app " + SHOP + " wrote after its volume's last save is lost"))
+                .isTrue();
+        assertThat(status().volumes().lost()).extracting(VolumeUse.Loss::app).containsExactly(SHOP);
+    }
+
+    @Test
+    void andOneOfABoxThatCannotSayWhatItLost() {
+        Command evict = fleet.operator().evict(box.name());
+        box.powerOff();
+        runUntil(evict::isOver);
+
+        assertThat(evict.wasRefusedWith("was silent, with 1 open volumes")).isTrue();
+    }
+
+    @Test
+    void anEvictionThatLosesNothingSucceeds() {
+        runFor(120);
+        assertThat(post()).isInstanceOf(Answer.Served.class);
+
+        complete(fleet.operator().evict(owner().name()));
     }
 
     @Test
@@ -130,12 +144,19 @@ class LateSaveTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/loss-of-writes-goes-unreported.md", withExceptions = Gap.class)
     void statusShowsALossAfterItsBoxWasRestarted() {
         statusShowsALossAfter(() -> {
             box.powerOff();
             box.start();
         });
+
+        for (int restart = 0; restart < 3; restart++) {
+            runFor(1300);
+            box.powerOff();
+            box.start();
+        }
+        runFor(120);
+        assertThat(status().volumes().lost()).as("an hour later").isEmpty();
     }
 
     private void statusShowsALossAfter(Runnable event) {
@@ -144,9 +165,7 @@ class LateSaveTest extends Incident {
         event.run();
         runFor(120);
 
-        if (status().volumes().lost().isEmpty()) {
-            throw new Gap("status shows a loss for an hour");
-        }
+        assertThat(status().volumes().lost()).extracting(VolumeUse.Loss::app).containsExactly(SHOP);
     }
 
     private Command onVolume(String verb, Function<VolumeCommands, CompletableFuture<?>> command) {
