@@ -10,6 +10,6 @@
 
 **Cost.** One handover between threads for each object that is cached or deleted.
 
-The script's write was then answered after 5.2 s. [A stalled read](stalled-read-hangs-the-keeper.md) is still open.
+The script's write was then answered after 5.2 s. [A stalled read](stalled-read-hangs-the-keeper.md) was fixed later.
 
 **Test.** `DiskCacheTest.aDiskThatStallsHoldsUpNoVolumeAndDeletesFollowLater`.

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Changes the cache's files on threads of its own. A save needs no disk, so a disk that stalls must not stop a volume: it would pass for a
+ * Reads and changes the cache's files on threads of its own. A save needs no disk, so a disk that stalls must not stop a volume: it would pass for a
  * hung keeper, which cannot even be killed while a thread waits for that disk. Until the disk answers again, volumes do without the cache.
  */
 final class Disk {

@@ -13,8 +13,10 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import lamplighter.keeper.loop.Buffer;
 import lamplighter.keeper.loop.Syscalls;
@@ -28,6 +30,10 @@ import lamplighter.volume.tree.Piece;
 public final class Shelf implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Shelf.class.getName());
     private static final int PAGES_AT_ONCE = Buffer.MOST_DATA / PAGE + 1;
+    private static final int O_NONBLOCK = 04000;
+
+    /** To note the time of a read would wait for the disk's journal. */
+    private static final int O_NOATIME = 01000000;
 
     private final DiskCache cache;
     private final String volume;
@@ -62,38 +68,65 @@ public final class Shelf implements AutoCloseable {
         return cache.lightMissAt;
     }
 
-    /** Fills pieces of that one object. False if it is missing or damaged, and then it is no longer cached. */
+    /** Fills pieces of that one object. False if it is missing or damaged, or the disk stalls, and then it is no longer cached. The volume's own thread reads only what the kernel has in memory. */
     public boolean fill(ObjectId object, List<Piece> pieces, ByteBuffer out) {
         if (cache.disk.isStalled() || !has(object)) {
             return false;
         }
-        boolean isWhole;
+        return fill(calls, false, object, pieces, out) || fillFromDisk(object, pieces, out);
+    }
+
+    /** On one of the disk's threads, and into buffers of its own, since a read that has been given up may still end. */
+    private boolean fillFromDisk(ObjectId object, List<Piece> pieces, ByteBuffer out) {
+        var apart = new ArrayList<Piece>();
+        int length = 0;
+        for (Piece piece : pieces) {
+            apart.add(new Piece(object, piece.offset(), piece.length(), length));
+            length += piece.length();
+        }
+        var bytes = ByteBuffer.allocate(length);
+        var isWhole = new CompletableFuture<Boolean>();
+        cache.disk.change(() -> isWhole.complete(fill(new Syscalls(), true, object, apart, bytes)));
+        if (!isWhole.getNow(false)) {
+            remove(object);
+            return false;
+        }
+        for (int i = 0; i < pieces.size(); i++) {
+            out.put(
+                    pieces.get(i).position(),
+                    bytes,
+                    apart.get(i).position(),
+                    apart.get(i).length());
+        }
+        return true;
+    }
+
+    private boolean fill(Syscalls calls, boolean mayWait, ObjectId object, List<Piece> pieces, ByteBuffer out) {
         try (var scratch = Buffer.borrow()) {
             scratch.bytes()
                     .put(prefix)
                     .put(object.toString().getBytes(US_ASCII))
                     .put((byte) 0);
-            int file = calls.open(scratch.address(), SystemCall.O_CLOEXEC);
-            isWhole = file >= 0;
+            int file = calls.open(
+                    scratch.address(), SystemCall.O_CLOEXEC | O_NOATIME | (mayWait ? 0 : O_NONBLOCK), mayWait);
+            boolean isWhole = file >= 0;
             try {
                 for (Piece piece : pieces) {
-                    isWhole = isWhole && fill(file, piece, scratch, out);
+                    isWhole = isWhole && fill(calls, mayWait, file, piece, scratch, out);
                 }
+                return isWhole;
             } finally {
                 calls.close(file);
             }
         }
-        if (!isWhole) {
-            remove(object);
-        }
-        return isWhole;
     }
 
-    private boolean fill(int file, Piece piece, Buffer scratch, ByteBuffer out) {
+    private static boolean fill(
+            Syscalls calls, boolean mayWait, int file, Piece piece, Buffer scratch, ByteBuffer out) {
         int end = Math.ceilDiv(piece.offset() + piece.length(), PAGE);
         for (int first = piece.offset() / PAGE; first < end; first += PAGES_AT_ONCE) {
             int pages = Math.min(end - first, PAGES_AT_ONCE);
-            int length = calls.pread(file, scratch.address(), pages * STORED_PAGE, (long) first * STORED_PAGE);
+            int length = calls.pread(file, scratch.address(), pages * STORED_PAGE, (long) first * STORED_PAGE, mayWait);
             ByteBuffer stored = scratch.bytes().clear().limit(Math.max(0, length));
             for (int i = 0; i < pages; i++) {
                 stored.position(Math.min(i * STORED_PAGE, stored.limit()));

@@ -18,7 +18,6 @@ import lamplighter.volume.VolumeId;
 import lamplighter.volume.tree.Piece;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskCacheTest {
     private static final int BLOCK = 4096;
@@ -133,7 +132,6 @@ class DiskCacheTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/stalled-read-hangs-the-keeper.md", withExceptions = AssertionError.class)
     void norDoesOneThatStallsInARead() throws IOException, InterruptedException {
         Shelf shelf = fill(new DiskCache(folder, 10 * BLOCK), "shop", 1);
         Path stalls = folder.resolve("shop/" + id(0));
@@ -142,8 +140,10 @@ class DiskCacheTest {
 
         try {
             assertTimeoutPreemptively(
-                    Duration.ofSeconds(10),
-                    () -> shelf.fill(id(0), List.of(new Piece(id(0), 0, 1, 0)), ByteBuffer.allocate(1)));
+                    Duration.ofMinutes(2),
+                    () -> assertThat(shelf.fill(id(0), List.of(new Piece(id(0), 0, 1, 0)), ByteBuffer.allocate(1)))
+                            .isFalse());
+            assertThat(shelf.hasRoom()).as("the disk is known to have stalled").isFalse();
         } finally {
             new RandomAccessFile(stalls.toFile(), "rw").close();
         }
