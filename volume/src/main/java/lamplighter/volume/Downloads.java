@@ -36,10 +36,21 @@ final class Downloads {
         List<Consumer<FetchResult>> replies = wanted.computeIfAbsent(id, _ -> new ArrayList<>());
         replies.add(reply);
         if (replies.size() == 1) {
-            turns.take(done -> RetriedReads.object(context, volume.key(id), found -> {
-                done.run();
-                check(id, found);
-            }));
+            turns.take(done -> RetriedReads.oldObject(
+                    context,
+                    volume.key(id),
+                    found -> {
+                        done.run();
+                        check(id, found);
+                    },
+                    () -> {
+                        done.run();
+                        answer(
+                                id,
+                                lost(
+                                        id,
+                                        "archived by the store, and the volume is whole again once that is brought back"));
+                    }));
         }
     }
 

@@ -10,23 +10,13 @@ import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.Failure;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store has moved one object of a volume to an archive, and answers all other calls. */
 class ArchivedObjectTest {
-    static final class Gap extends AssertionError {
-        private static final long serialVersionUID = 1;
-
-        Gap(String promise) {
-            super(promise);
-        }
-    }
-
     private final Yard yard = new Yard();
     private int refusals;
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/archived-object-is-awaited-for-ever.md", withExceptions = Gap.class)
     void aReadOfItEnds() {
         Yard.Owner first = yard.owner(1);
         ObjectId object = first.add(100);
@@ -40,9 +30,14 @@ class ArchivedObjectTest {
         yard.world.runFor(Duration.ofMinutes(9));
 
         assertThat(refusals).isPositive();
-        if (!read.isDone()) {
-            throw new Gap("a read that cannot succeed ends");
-        }
+        assertThat(read.getNow(null))
+                .isInstanceOfSatisfying(
+                        Ending.class, end -> assertThat(end.reason()).contains(Yard.ID.key(object) + " is archived"));
+
+        Volume later = yard.open(yard.world.context("box"), 3);
+        CompletableFuture<FetchResult> again = Yard.start(reply -> later.fetch(object, reply));
+        yard.settle();
+        assertThat(again.getNow(null)).as("once it is back").isInstanceOf(FetchResult.Fetched.class);
     }
 
     @SuppressWarnings("unchecked")

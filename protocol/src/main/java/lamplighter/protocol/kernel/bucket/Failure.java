@@ -11,6 +11,11 @@ public record Failure(Kind kind, String reason, boolean mayPass)
         this(kind, reason, kind != Kind.REJECTED);
     }
 
+    /** Whether the store keeps that object in an archive, from which only an operator can bring it back. */
+    public boolean saysArchived() {
+        return reason.startsWith("403 InvalidObjectState") || reason.startsWith("409 BlobArchived");
+    }
+
     public enum Kind {
         /** The bucket is there, and wants fewer requests. Such a write may land too: Azure's {@code OperationTimedOut} is one. */
         THROTTLED,

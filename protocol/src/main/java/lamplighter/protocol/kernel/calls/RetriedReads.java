@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.WorkingTime;
@@ -63,6 +64,28 @@ public final class RetriedReads {
                 null,
                 backoff,
                 result -> reply.accept(result instanceof GetResult.Found found ? found : null));
+    }
+
+    /** As {@link #object}, for one that is old enough to have been archived. Repeating that read would be in vain. */
+    public static Scheduler.Timer oldObject(
+            Context context, String key, Consumer<GetResult.@Nullable Found> reply, Runnable archived) {
+        var isArchived = new Object();
+        return HedgedRetry.<Object>read(
+                context,
+                Backoff.usual(context),
+                attempt -> CheckedGet.send(
+                        context.bucket(),
+                        key,
+                        null,
+                        result -> attempt.accept(
+                                result instanceof Failure failure && failure.saysArchived() ? isArchived : result)),
+                result -> {
+                    if (result.equals(isArchived)) {
+                        archived.run();
+                    } else {
+                        reply.accept(result instanceof GetResult.Found found ? found : null);
+                    }
+                });
     }
 
     /** Hands over each page as it arrives. The last has no continuation. */
