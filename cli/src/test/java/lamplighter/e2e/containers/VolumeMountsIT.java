@@ -219,6 +219,28 @@ class VolumeMountsIT {
         assertThat(volume.start("/data").sh("tr -d '\\0' </data/map | wc -c")).isEqualTo("4096");
     }
 
+    @Test
+    void aWriteLeaseIsRefusedSoThatAWriteBackCannotKillItsHolder() throws IOException {
+        assumeTrue(Program.find("gcc").isPresent(), "gcc is not installed");
+        TestImages.sh("umask 22; echo \"$2\" | gcc -static -x c -o $1/bin/leaser -", box.image, """
+                #define _GNU_SOURCE
+                #include <errno.h>
+                #include <fcntl.h>
+                #include <stdio.h>
+                #include <sys/mman.h>
+                #include <unistd.h>
+                int main(void) {
+                    int file = open("/data/map", O_RDWR | O_CREAT, 0600);
+                    if (ftruncate(file, 3)) return 1;
+                    int isRefused = fcntl(file, F_SETLEASE, F_WRLCK) < 0 && errno == EAGAIN;
+                    *(char *) mmap(0, 3, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0) = 'x';
+                    int other = fcntl(open("/data/other", O_RDONLY | O_CREAT, 0600), F_SETLEASE, F_RDLCK);
+                    printf("%d %d %d", isRefused, other, fcntl(file, F_SETFD, FD_CLOEXEC));
+                }""");
+
+        assertThat(box.open("shop").start("/data").sh("leaser")).isEqualTo("1 0 0");
+    }
+
     /** Returns once a process of it is in a read that the keeper has taken and cannot answer. */
     private Socket beginToWait(VolumeBox.Container container) throws IOException {
         Socket socket = container.begin(

@@ -31,7 +31,13 @@ final class RuntimeConfig {
     private static final int USUAL_PORT = 8080;
     private static final String USUAL_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
+    private static final List<String> FCNTL = List.of("fcntl", "fcntl64");
+    private static final int F_SETLEASE = 1024;
+    private static final int F_WRLCK = 1;
+    private static final int EAGAIN = 11;
+
     private final ObjectNode fixed;
+    private final JsonNode linuxWithVolume;
 
     RuntimeConfig() throws IOException {
         fixed = Json.decode(resource("config.json"), ObjectNode.class).orElseThrow();
@@ -39,9 +45,39 @@ final class RuntimeConfig {
         // Root gets them, and any other user loses them as the command begins.
         fixed.withObject("/process/capabilities").setAll(Map.of("permitted", bounding, "effective", bounding));
         fixed.withArray("/linux/seccomp/architectures").add(Seccomp.IS_ARM ? "SCMP_ARCH_ARM" : "SCMP_ARCH_X86");
-        ObjectNode plain =
-                fixed.withArray("/linux/seccomp/syscalls").addObject().put("action", "SCMP_ACT_ALLOW");
-        List.of(new String(resource("system-calls.txt"), UTF_8).split("\\s+")).forEach(plain.putArray("names")::add);
+        linuxWithVolume = fixed.required("linux").deepCopy();
+        List<String> calls = List.of(new String(resource("system-calls.txt"), UTF_8).split("\\s+"));
+        allow(fixed.withArray("/linux/seccomp/syscalls"), calls);
+        ArrayNode rules = linuxWithVolume.withArray("/seccomp/syscalls");
+        allow(rules, calls.stream().filter(call -> !FCNTL.contains(call)).toList());
+        refuseWriteLeases(rules);
+    }
+
+    /**
+     * The keeper opens mapped files to have them written back. That would break a write lease, and the signal would kill the app. So it is
+     * told what is true of such a file: that somebody else may have it open.
+     */
+    private static void refuseWriteLeases(ArrayNode rules) {
+        when(allow(rules, FCNTL), 1, "NE", F_SETLEASE);
+        when(when(allow(rules, FCNTL), 1, "EQ", F_SETLEASE), 2, "NE", F_WRLCK);
+        when(when(allow(rules, FCNTL), 1, "EQ", F_SETLEASE), 2, "EQ", F_WRLCK)
+                .put("action", "SCMP_ACT_ERRNO")
+                .put("errnoRet", EAGAIN);
+    }
+
+    private static ObjectNode allow(ArrayNode rules, List<String> calls) {
+        ObjectNode rule = rules.addObject().put("action", "SCMP_ACT_ALLOW");
+        calls.forEach(rule.putArray("names")::add);
+        return rule;
+    }
+
+    private static ObjectNode when(ObjectNode rule, int argument, String relation, int value) {
+        rule.withArrayProperty("args")
+                .addObject()
+                .put("index", argument)
+                .put("op", "SCMP_CMP_" + relation)
+                .put("value", value);
+        return rule;
     }
 
     private static byte[] resource(String name) throws IOException {
@@ -92,6 +128,7 @@ final class RuntimeConfig {
         return Json.encode(fixed.objectNode()
                 .<ObjectNode>setAll(fixed)
                 .<ObjectNode>set("process", process)
+                .<ObjectNode>set("linux", volumeFolders.isEmpty() ? fixed.get("linux") : linuxWithVolume)
                 .set("mounts", mounts));
     }
 
