@@ -16,6 +16,6 @@ The hung app now served again after 11 s, and the box stopped in 16 s.
 **Not chosen.** A fixed number of saves for a stop would kill an app that saves through many calls to a database. So would the rule that a thread which goes on writing is not waiting, if that thread is a logger and another one waits.
 
 **Cost.** A server that answers nothing at all, while one request makes over 200 saves in turn, is called hung a `--hang-timeout` later. A wait for an answer over UDP on another port is the app's own time.
-A sender over TCP [can still put its stop off](sender-over-tcp-outlasts-its-stop.md).
+A sender over TCP [was dealt with later](sender-over-tcp-outlasts-its-stop.md).
 
 **Tests.** `HeldPacketsTest`, and in `VolumeWaitTest`, `aHungRunWhoseOutputIsAlwaysHeldIsEndedWhateverItsQuota` and `theKeeperHearsWhenMoreThanPacketsComeToWaitForASave`.

@@ -7,11 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which held packets count as the run's wait (rule 29). */
 class HeldPacketsTest extends WithMachine {
+    private static final String SOCKETS = "import signal, socket, struct; udp = socket.socket(type=socket.SOCK_DGRAM); "
+            + "raw = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_TCP); "
+            + "tcp = lambda sequence, acknowledged, length=1: raw.sendto("
+            + "struct.pack('>HHIIBB6x', 40000, 2003, sequence, acknowledged, 0x50, 0x18) + bytes(length), ('192.0.2.2', 0))";
+
     private static final String METRIC = "udp.sendto(b'tick', ('192.0.2.2', 8125))";
 
     @Test
@@ -40,24 +45,38 @@ class HeldPacketsTest extends WithMachine {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/sender-over-tcp-outlasts-its-stop.md", withExceptions = AssertionError.class)
     void aPacketOfTcpThatNobodyWaitsOnIsNoWait() throws IOException {
-        TestVolume volume =
-                writeAndSend("s = socket.socket(); s.setblocking(False); s.connect_ex(('192.0.2.2', 2003))");
+        TestVolume volume = sendWriteAndSend("[tcp(n, 0) for n in range(20)]", "tcp(20, 0)");
 
         assertThat(volume.counters().waits().saves()).isZero();
     }
 
+    /** In turn: calls that are answered, the first after an answer, one that is repeated, and an upload. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"n, n; 20, 20", "n, 0; 20, 1", "0, 0; 0, 0", "n, 0; 20, 0, 1400"})
+    void anyOtherIs(String earlier, String held) throws IOException {
+        TestVolume volume = sendWriteAndSend("[tcp(" + earlier + ") for n in range(20)]", "tcp(" + held + ")");
+
+        assertThat(volume.counters().waits().saves()).isPositive();
+    }
+
     private TestVolume writeAndSend(String code) throws IOException {
+        return sendWriteAndSend("pass", code);
+    }
+
+    /** The code may call {@code tcp(sequence, acknowledged, length)}. */
+    private TestVolume sendWriteAndSend(String earlier, String code) throws IOException {
         Path root = Files.createDirectory(machine.folder.resolve("mount"));
         Sandbox.Script app = machine.sandbox.start(machine.sandbox.home, """
-                mkfifo go
+                mkfifo go sent go-on
                 exec unshare --net sh -ec '
                 ip link add near type veth peer far; ip address add 192.0.2.1/24 dev near; ip link set near up; ip link set far up
-                echo $$; cat go; cd %s/data; echo x >log
-                python3 -c "import signal, socket; udp = socket.socket(type=socket.SOCK_DGRAM); $0; signal.pause()"
-                ' "%s"
-                """.formatted(root, code));
+                echo $$; cat go; python3 -c "$0; $1"; : >sent; cat go-on; cd %s/data; echo x >log
+                python3 -c "$0; $2; signal.pause()"
+                ' "%s" "%s" "%s"
+                """.formatted(root, SOCKETS, earlier, code));
         Machine.await("it has a network", () -> !app.printed().isEmpty());
         TestVolume volume = machine.open("shop");
         volume.send(new ToKeeper.Mount(
@@ -71,8 +90,15 @@ class HeldPacketsTest extends WithMachine {
                 volume.quota,
                 volume.lazy));
         volume.next(FromKeeper.Mounted.class);
+        long seeded = volume.counters().written();
+        volume.send(new ToKeeper.Save(volume.handle, seeded, true));
+        volume.next(FromKeeper.Saved.class, saved -> saved.changes() >= seeded);
+        machine.sandbox.run(": >go; cat sent");
+        // The volume's thread looks at the packets between two orders.
+        volume.status();
+        volume.status();
         bucket.hold(HEAD_PUT);
-        machine.sandbox.run(": >go");
+        machine.sandbox.run(": >go-on");
         volume.send(new ToKeeper.Save(
                 volume.handle, volume.next(FromKeeper.Wanted.class).changes(), true));
         volume.status();

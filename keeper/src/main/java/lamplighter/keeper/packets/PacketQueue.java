@@ -42,6 +42,9 @@ final class PacketQueue {
 
     private static final int SMALL_BYTES = 1500;
 
+    /** Less than a full one, even through a tunnel. */
+    private static final int SMALL_SEGMENT_BYTES = 1200;
+
     /** DNS, and HTTP and DNS over QUIC. */
     private static final Set<Integer> ANSWERING_PORTS = Set.of(53, 443, 853);
 
@@ -62,11 +65,12 @@ final class PacketQueue {
 
     private final Netlink socket;
     private final Syscalls calls;
+    private final OneWayStreams streams = new OneWayStreams();
     private int lastId;
 
     /**
      * @param isBareAck whether it is TCP's acknowledgement and no more
-     * @param isOneWay whether it is a small datagram of no protocol that is known to await an answer, such as a metric or a line for syslog
+     * @param isOneWay whether it is small and awaits no answer, such as a metric or a line for syslog. A datagram is judged by its port.
      */
     record Packet(int id, boolean isBareAck, boolean isOneWay) {}
 
@@ -134,7 +138,8 @@ final class PacketQueue {
                     Map<Integer, ByteBuffer> fields = Netlink.attributes(bytes.limit(length), 20);
                     lastId = inNetworkOrder(fields.get(1)).getInt(0);
                     ByteBuffer ip = inNetworkOrder(fields.get(10));
-                    return new Packet(lastId, isBareAck(ip), isOneWay(ip));
+                    boolean isBareAck = isBareAck(ip);
+                    return new Packet(lastId, isBareAck, !isBareAck && isOneWay(ip));
                 }
             }
         }
@@ -146,16 +151,22 @@ final class PacketQueue {
 
     private static boolean isBareAck(ByteBuffer ip) {
         int tcp = (ip.get(0) & 0xf) * 4;
-        boolean isWholeTcp = ip.get(9) == 6 && (ip.getShort(6) & 0x3fff) == 0 && ip.limit() >= tcp + 20;
-        return isWholeTcp
+        return isWholeTcp(ip, tcp)
                 && (ip.get(tcp + 13) & 0x3f) == 0x10
                 && ip.getChar(2) == tcp + (ip.get(tcp + 12) >> 4 & 0xf) * 4;
     }
 
-    private static boolean isOneWay(ByteBuffer ip) {
-        int udp = (ip.get(0) & 0xf) * 4;
-        boolean isWholeUdp = ip.get(9) == 17 && (ip.getShort(6) & 0x3fff) == 0 && ip.limit() >= udp + 8;
-        return isWholeUdp && ip.getChar(2) <= SMALL_BYTES && !ANSWERING_PORTS.contains((int) ip.getChar(udp + 2));
+    private static boolean isWholeTcp(ByteBuffer ip, int tcp) {
+        return ip.get(9) == 6 && (ip.getShort(6) & 0x3fff) == 0 && ip.limit() >= tcp + 20;
+    }
+
+    private boolean isOneWay(ByteBuffer ip) {
+        int next = (ip.get(0) & 0xf) * 4;
+        if (isWholeTcp(ip, next)) {
+            return streams.isOneWay(ip, next, ip.getChar(2) < SMALL_SEGMENT_BYTES);
+        }
+        boolean isWholeUdp = ip.get(9) == 17 && (ip.getShort(6) & 0x3fff) == 0 && ip.limit() >= next + 8;
+        return isWholeUdp && ip.getChar(2) <= SMALL_BYTES && !ANSWERING_PORTS.contains((int) ip.getChar(next + 2));
     }
 
     void pass(int id) {
