@@ -31,7 +31,7 @@ The first version closed all other descriptors on that thread, and the JVM crash
 
 A page that comes back unchanged is dropped. A reader of LMDB stores into the table of locks and then puts back what was there, which would otherwise cost a put for each GET.
 
-A write-back is kept short by [a limit on the mount's dirty pages](bugs/mapped-writer-starves-replies.md). A [write lease](bugs/file-lease-kills-a-mapped-app.md) on the file still makes it fail.
+A write-back is kept short by [a limit on the mount's dirty pages](bugs/mapped-writer-starves-replies.md). A [write lease](bugs/file-lease-kills-a-mapped-app.md) would make it fail, and is refused.
 
 ## Cost
 
@@ -46,4 +46,30 @@ These are medians through an edge, for a Python app that counts in one page. Oth
 At the keeper alone, a write-back of a clean mapping of 100 MiB took 195 and 847 µs in two runs at that load, where an order that does nothing took 90 and 380.
 A real LMDB, with its defaults and with `MDB_WRITEMAP` and no syncs, made no save for 200 GETs, and kept all 150 confirmed records through a power cut.
 
-Each mapped file adds an open and a release to every write-back. Stores that no output has confirmed can [still be saved out of order](bugs/save-tears-unconfirmed-stores.md).
+Each mapped file adds an open and a release to every write-back.
+
+## One moment
+
+The kernel sends pages one after another, so a write-back of a running app [could tear](bugs/save-tears-unconfirmed-stores.md).
+
+| way | verdict |
+|---|---|
+| Repeat the write-back until one finds nothing | It never ends for a busy app. But it is free for one that only answers requests, whose second write-back is empty anyway. So it is tried first. |
+| Withhold the answers to the kernel's writes, so that each page that was sent blocks its next store | Not built. It would need no cgroup, but without `fsync` the keeper cannot know of a page that the kernel's own flusher has taken and not yet sent. |
+| Freeze the run for every write-back | Not built. The first one may be 32 MiB, and a freeze interrupts calls. |
+| **Freeze it only after two write-backs that were not quiet** | Chosen. Little is left to send by then. |
+
+The keeper freezes the child of the run's cgroup, and the guard only the cgroups above, so neither undoes the other. It does not wait for the threads: one that has entered the kernel runs no further instruction of its own.
+
+A Python app counted in a mapping at each request, through an edge, with a store that takes 20 ms. Each row is one run of 6 s on three cores of a machine at a load of 45, so small differences mean nothing.
+
+| load | median before | after | slowest 1% before | after | freezes for each reply |
+|---|---|---|---|---|---|
+| One client | 45 ms | 47 ms | 68 ms | 92 ms | 0 in 122 |
+| Eight clients | 66 ms | 66 ms | 97 ms | 128 ms | 39 in 721 |
+| One, beside a process that counts in two files without pause | 42 ms | 45 ms | 101 ms | 90 ms | 126 in 126 |
+| One, beside a process that stores all over 64 MiB | 59 ms | 59 ms | 109 ms | 125 ms | 100 in 98 |
+
+The longest pause that the counting processes saw was 15 ms, against 28 ms before, so the freezes were lost in the machine's noise. A slow link was not measured: there the run stays frozen while the volume has no room for its pages.
+
+The real cost is that a freeze ends `epoll_wait`, and the few other calls that `SIGSTOP` ends, with `EINTR`. That is how the freezes were counted.

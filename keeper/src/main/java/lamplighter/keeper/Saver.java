@@ -89,9 +89,11 @@ final class Saver implements Contents, ObjectSink {
     /** Whether the app may go on. Cleaning is under way or planned whenever it is what they wait for. */
     boolean hasRoom() {
         long allowed = Math.max(tree.quota().bytes(), tree.usage().bytes());
-        return volume.hasRoom()
-                && !(isCleaning && tree.isCrowded())
-                && (tree.storedBytes() - SPARE_STORED_BYTES) / 2 <= allowed;
+        return volume.hasRoom() && !isFreeingMemory() && (tree.storedBytes() - SPARE_STORED_BYTES) / 2 <= allowed;
+    }
+
+    boolean isFreeingMemory() {
+        return isCleaning && tree.isCrowded();
     }
 
     /** Call it after anything that may have changed the tree. */
@@ -170,6 +172,11 @@ final class Saver implements Contents, ObjectSink {
                 clean();
             }));
         });
+    }
+
+    @Override
+    public void awaitMoment(Runnable cut) {
+        writeBacks.beforeCut(cut);
     }
 
     @Override

@@ -51,6 +51,7 @@ public sealed interface ToKeeper {
      * @param lazy globs for files that hold no output until they are synced
      * @param checkpoint a snapshot that has just been taken. No change after it counts as saved until a {@link Save} asks for it, and
      *     until then the next opening returns to that snapshot.
+     * @param cgroup the folder of one that has all the run's processes, and that only the keeper freezes
      */
     record Mount(
             int handle,
@@ -62,7 +63,8 @@ public sealed interface ToKeeper {
             Owner user,
             Quota quota,
             List<String> lazy,
-            @Nullable String checkpoint)
+            @Nullable String checkpoint,
+            @Nullable String cgroup)
             implements ForVolume {
         public Mount(
                 int handle,
@@ -74,7 +76,7 @@ public sealed interface ToKeeper {
                 Owner user,
                 Quota quota,
                 List<String> lazy) {
-            this(handle, namespace, network, path, ids, folders, user, quota, lazy, null);
+            this(handle, namespace, network, path, ids, folders, user, quota, lazy, null, null);
         }
     }
 

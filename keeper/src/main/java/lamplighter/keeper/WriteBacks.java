@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
  * Brings the stores of a volume's mappings into its tree, for output and saves that must not overtake them (rule 25). One write-back is under
  * way at a time, and all who come meanwhile share the next. They are numbered for the gates, through all the volume's runs: output that is in hand
  * needs the write-back that the {@link Counters} then show as the next.
+ *
+ * <p>The kernel sends pages one after another, so a write-back of a running app can bring a later store without an earlier one. The tree shows
+ * one moment only after a write-back in which nothing came, or for which the run was frozen. Every cut waits for one of those.
  */
 final class WriteBacks implements PacketGate.Stores {
     /** For lazy files, and for stores that no output follows. The kernel would keep them for half a minute. */
     private static final Duration UNASKED_AFTER = Duration.ofSeconds(5);
+
+    /** An app that only answers requests has come to rest by the second. */
+    private static final int BUSY_BEFORE_A_FREEZE = 2;
 
     /** @param isForOutput false for a save, which is better for having the stores but does not need them */
     private record Waiter(boolean isForOutput, Runnable task) {}
@@ -25,6 +31,12 @@ final class WriteBacks implements PacketGate.Stores {
     private final List<Waiter> present = new ArrayList<>();
     private final List<Waiter> next = new ArrayList<>();
     private @Nullable Mappings mappings;
+    private @Nullable Runnable cut;
+
+    /** The {@link Mappings#activity} at which the tree last showed one moment, or -1. */
+    private long momentAt = -1;
+
+    private int busyInARow;
     private long begun;
     private long ended;
     private boolean holdsOutput;
@@ -38,6 +50,7 @@ final class WriteBacks implements PacketGate.Stores {
 
     void mounted(Mappings its) {
         mappings = its;
+        momentAt = -1;
         changed();
     }
 
@@ -46,6 +59,7 @@ final class WriteBacks implements PacketGate.Stores {
         mappings = null;
         isUnderWay = false;
         letSavesGo();
+        scheduler.execute(this::offerCut);
         List<Waiter> left = take(present);
         left.addAll(take(next));
         if (!holdsOutput) {
@@ -93,6 +107,25 @@ final class WriteBacks implements PacketGate.Stores {
         await(new Waiter(false, task));
     }
 
+    /** Runs the task once the tree is as a SIGKILL could have left it. One may wait at a time. */
+    void beforeCut(Runnable task) {
+        cut = task;
+        offerCut();
+        begin();
+    }
+
+    boolean holdsCut() {
+        return cut != null;
+    }
+
+    private void offerCut() {
+        Runnable task = cut;
+        if (task != null && (mappings == null || !mappings.exist() || mappings.activity() == momentAt)) {
+            cut = null;
+            task.run();
+        }
+    }
+
     /** For when only a save can make room for the pages. */
     void letSavesGo() {
         for (List<Waiter> waiters : List.of(present, next)) {
@@ -113,15 +146,23 @@ final class WriteBacks implements PacketGate.Stores {
     }
 
     private void begin() {
-        if (isUnderWay || next.isEmpty() || mappings == null) {
+        Mappings its = mappings;
+        if (isUnderWay || (next.isEmpty() && cut == null) || its == null) {
             return;
         }
         isUnderWay = true;
         present.addAll(take(next));
         long number = ++begun;
         publish();
-        if (mappings.exist()) {
-            mappings.writeBack(() -> finish(number));
+        if (its.exist()) {
+            boolean freezes = cut != null && busyInARow >= BUSY_BEFORE_A_FREEZE;
+            long before = its.activity();
+            its.writeBack(freezes, () -> {
+                boolean wasQuiet = its.activity() == before;
+                busyInARow = wasQuiet ? 0 : Math.min(busyInARow + 1, BUSY_BEFORE_A_FREEZE);
+                momentAt = wasQuiet || freezes ? its.activity() : momentAt;
+                finish(number);
+            });
         } else {
             finish(number);
         }
@@ -131,6 +172,7 @@ final class WriteBacks implements PacketGate.Stores {
         isUnderWay = false;
         end(number);
         take(present).forEach(waiter -> waiter.task().run());
+        offerCut();
         // Behind the cut of a save that has just been asked for, which should not fall among the next pages.
         scheduler.execute(this::begin);
     }

@@ -13,7 +13,6 @@ import lamplighter.volume.tree.Quota;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an app stores into a mapping is kept like a write, though it never calls {@code msync}. */
 class MappedStoresTest extends WithMachine {
@@ -97,9 +96,16 @@ class MappedStoresTest extends WithMachine {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/save-tears-unconfirmed-stores.md", withExceptions = AssertionError.class)
-    void aSaveShowsOneMomentOfAnAppThatKeepsStoring() {
-        TestVolume volume = machine.open("shop").mount();
+    void aSaveShowsOneMomentOfAnAppThatKeepsStoring() throws IOException {
+        try (var cgroup = new AppCgroup()) {
+            countAndSave(cgroup);
+        }
+    }
+
+    private void countAndSave(AppCgroup cgroup) throws IOException {
+        TestVolume volume = machine.open("shop");
+        volume.cgroup = cgroup.folder.toString();
+        volume.mount();
         Sandbox.Script app = volume.start("""
                 truncate -s 8 a b
                 python3 -uc "
@@ -112,6 +118,7 @@ class MappedStoresTest extends WithMachine {
                     b[0] += 1"
                 """);
         Machine.await("it counts", () -> app.printed().equals("counting"));
+        cgroup.take(app.process().toHandle());
 
         for (int i = 0; i < 200; i++) {
             volume.gate();
@@ -210,21 +217,6 @@ class MappedStoresTest extends WithMachine {
         Machine.await("it has stored all", () -> app.printed().equals("done"));
         volume.gate();
         Machine.await("pages may be changed again", () -> !contentOf(limit).equals("0\n"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/file-lease-kills-a-mapped-app.md", withExceptions = AssertionError.class)
-    void aWriteLeaseOnTheFileDoesNoHarm() throws IOException {
-        TestVolume volume = machine.open("shop").mount();
-        volume.run("printf old >a");
-        startAndHold(
-                volume,
-                MAP + "import fcntl; signal.signal(signal.SIGIO, signal.SIG_IGN); "
-                        + "fcntl.fcntl(f, fcntl.F_SETLEASE, fcntl.F_WRLCK); m[:3] = b'new'");
-
-        volume.gate();
-
-        assertThat(heirSees()).isEqualTo("new");
     }
 
     private static void startAndHold(TestVolume volume, String code) {

@@ -58,7 +58,8 @@ class ProvisionalMountTest extends WithMachine {
                 volume.user,
                 volume.quota,
                 volume.lazy,
-                "deploy-2"));
+                "deploy-2",
+                null));
         volume.next(FromKeeper.Mounted.class);
         return volume;
     }

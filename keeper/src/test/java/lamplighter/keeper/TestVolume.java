@@ -25,6 +25,7 @@ final class TestVolume {
     List<String> lazy = List.of();
     Owner user = Owner.ROOT;
     Sandbox sandbox;
+    String cgroup;
 
     /** Where it was last mounted. */
     Path root;
@@ -100,7 +101,17 @@ final class TestVolume {
             throw new UncheckedIOException(e);
         }
         send(new ToKeeper.Mount(
-                handle, sandbox.namespace(), null, root.toString(), sandbox.ids, folders, user, quota, lazy));
+                handle,
+                sandbox.namespace(),
+                null,
+                root.toString(),
+                sandbox.ids,
+                folders,
+                user,
+                quota,
+                lazy,
+                null,
+                cgroup));
     }
 
     Path data() {

@@ -349,11 +349,20 @@ public final class Volume implements Version {
     private void saveSoon() {
         if (!saving && !(waiters.isEmpty() && nextOrders.isEmpty())) {
             saving = true;
-            context.scheduler().execute(this::cut);
+            context.scheduler().execute(() -> {
+                if (contents == null) {
+                    cut();
+                } else {
+                    contents.awaitMoment(this::cut);
+                }
+            });
         }
     }
 
     private void cut() {
+        if (ending != null) {
+            return;
+        }
         long changes = 0;
         if (contents != null) {
             byte[] root = contents.root();

@@ -27,6 +27,7 @@ public final class Mappings {
 
     private final Progress progress;
     private final DirtyPages dirtyPages;
+    private final Freezer freezer;
     private final int root;
     private final Loop loop;
     private final Consumer<String> failed;
@@ -37,11 +38,13 @@ public final class Mappings {
 
     private @Nullable Syncer syncer;
     private Timer slow = Timer.NONE;
+    private long arrivals;
     private boolean isSlow;
     private boolean isClosed;
 
     /** @param failed told if stores could not be had. Nothing may be confirmed after that. */
-    Mappings(Progress progress, int root, Loop loop, Consumer<String> failed) {
+    Mappings(Progress progress, int root, Freezer freezer, Loop loop, Consumer<String> failed) {
+        this.freezer = freezer;
         this.progress = progress;
         this.root = root;
         this.loop = loop;
@@ -59,13 +62,23 @@ public final class Mappings {
         return !holding.isEmpty();
     }
 
-    /** Only if they {@link #exist}, and one call at a time. It runs {@code done} once every store so far is in the tree, unless the mount ends first. */
-    public void writeBack(Runnable done) {
+    /** It rises with each of the app's changes, and whenever the kernel sends pages, even unchanged ones. */
+    public long activity() {
+        return progress.byTheApp() + arrivals;
+    }
+
+    /**
+     * Only if they {@link #exist}, and one call at a time. It runs {@code done} once every store so far is in the tree, unless the mount ends first.
+     *
+     * @param freezes whether the run is to stand still meanwhile. No call is served between the thaw and {@code done}.
+     */
+    public void writeBack(boolean freezes, Runnable done) {
         List<RegularFile> due = files.stream()
                 .filter(file -> holding.contains(file) || progress.isSavedSoon(file))
                 .toList();
         try {
             syncer = syncer != null ? syncer : new Syncer(root, loop);
+            freezer.set(freezes);
         } catch (IOException e) {
             failed.accept("mapped files cannot be written back: " + e.getMessage());
             return;
@@ -76,7 +89,7 @@ public final class Mappings {
         });
         Map<Integer, String> failures = new HashMap<>();
         syncer.sync(due.stream().mapToInt(RegularFile::number).toArray(), failures, () -> {
-            if (!isClosed) {
+            if (!isClosed && thaw()) {
                 slow.cancel();
                 if (isSlow) {
                     isSlow = false;
@@ -92,6 +105,20 @@ public final class Mappings {
                                 done);
             }
         });
+    }
+
+    private boolean thaw() {
+        try {
+            freezer.set(false);
+            return true;
+        } catch (IOException e) {
+            failed.accept("its run cannot be thawed: " + e.getMessage());
+            return false;
+        }
+    }
+
+    void pagesArrived() {
+        arrivals++;
     }
 
     /** Whether a request from that thread is the keeper's own. */
@@ -118,6 +145,7 @@ public final class Mappings {
     void close() {
         isClosed = true;
         slow.cancel();
+        var _ = thaw();
         if (syncer != null) {
             syncer.close();
         }

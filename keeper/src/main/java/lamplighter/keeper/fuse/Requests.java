@@ -208,6 +208,7 @@ final class Requests {
         long offset = in.getLong(BODY + 8);
         int size = in.getInt(BODY + 16);
         if (isMapped(in)) {
+            mappings.pagesArrived();
             opens.storedInto(file);
             for (Range<Long> part : opens.unshielded(file, offset, offset + size)) {
                 long from = part.lowerEndpoint();

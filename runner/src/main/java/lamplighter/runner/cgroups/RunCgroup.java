@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run's cgroup. What the guard starts goes into a child, so that a container runtime can give controllers to another. */
 final class RunCgroup implements Enclosure {
-    static final String MAIN = "main";
+    static final String MAIN = Members.OfCgroup.MAIN;
 
     private static final long CPU_PERIOD_MICROS = 100_000;
     private static final long LEAST_CPU_MICROS = 1000;

@@ -16,6 +16,7 @@ import lamplighter.node.Descriptors;
 import lamplighter.node.SystemCall;
 import lamplighter.runner.image.FolderPlaces;
 import lamplighter.runner.image.Image;
+import lamplighter.runner.run.Members;
 import lamplighter.runner.run.VolumeMount;
 import lamplighter.runner.tools.IdRange;
 import lamplighter.volume.tree.Owner;
@@ -47,7 +48,7 @@ final class MountPlace {
     }
 
     /** Only once the image is mounted, and before the runtime starts. It may wait for a disk. */
-    ToKeeper.Mount open(VolumeMount volume, Image.User user) throws IOException {
+    ToKeeper.Mount open(VolumeMount volume, Image.User user, Members members) throws IOException {
         String process = "/proc/" + sandbox.pid();
         String mounts = hold(SystemCall.open(process + "/ns/mnt"));
         String network = hold(SystemCall.open(process + "/ns/net"));
@@ -79,7 +80,8 @@ final class MountPlace {
                     new Owner((int) user.uid(), (int) user.gid()),
                     Quota.of(volume.quotaBytes()),
                     volume.lazy(),
-                    volume.checkpoint());
+                    volume.checkpoint(),
+                    members instanceof Members.OfCgroup own ? own.folder() + "/" + Members.OfCgroup.MAIN : null);
         }
     }
 

@@ -146,7 +146,7 @@ final class Sandbox {
                         volume -> {
                             var place = new MountPlace(process, ids);
                             live.afterDisk(
-                                    () -> place.open(volume.wanted(), user),
+                                    () -> place.open(volume.wanted(), user, enclosure.members()),
                                     order -> volume.mount(order, place.handOver(), then));
                             live.whenGone(place::abandon);
                         },
