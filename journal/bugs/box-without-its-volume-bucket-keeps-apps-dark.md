@@ -12,7 +12,7 @@
 **Fix.** If the box's lease was extended meanwhile, with no lapse and no ride, that opening is a failed start (`BoxContext.watchBeats`). So visitors get `app-failed`, `status` names the app, and another box is tried.
 At the edge, a wait that ends in `bucket-away` counts in full against the hold. Other waits at a box are left out for one reply timeout at most, however often the request is given back (`RoutedRequest`).
 
-**Cost.** The agent cannot tell a slow opening from one that is stuck. So one that takes over 20 s now fails its visitors, though it goes on, and serves the later ones.
+**Cost.** An opening that was only slow failed too, [until that was fixed](slow-opening-is-a-failed-start.md).
 
 **Tests.** `VolumeEditsTest.anAppLeavesAnHeirThatBeatsButCannotOpenItsVolume`, `VolumeTest.anOpeningThatGetsNoAnswerIsAFailedStartOnlyIfBeatsLandMeanwhile`, and `RoutedRequestTest`.
 `BystandersUndisturbed` lets an app move after a failed start, and the model of the keeper now tells it of this kind.

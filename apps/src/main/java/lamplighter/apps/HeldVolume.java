@@ -237,6 +237,7 @@ final class HeldVolume implements LoadedVolume.Holder {
         volumes.restsNoMore(this);
         if (forRunOf(version) != null) {
             step(new VolumePhase.InUse());
+            recorded.setQuota(version.volumeBytes());
         }
         lostAtStop = null;
         rest();
@@ -307,18 +308,14 @@ final class HeldVolume implements LoadedVolume.Holder {
 
     /** About once a second. */
     void tend(Definition version) {
+        recorded.setQuota(version.volumeBytes());
         watchMarks();
         if (isStuck() && tenure.hasEnded()) {
             close(); // Nobody could read its writes, and its deletion would wait for them.
         }
         if (loaded != null && loaded.isOpen()) {
             loaded.lookForChanges();
-            if (loaded.bytes().isPresent()) {
-                tenure.volumeIsNearlyFull(
-                        loaded.isNearlyFull(version.volumeBytes())
-                                ? OptionalLong.of(loaded.roomAt())
-                                : OptionalLong.empty());
-            }
+            recorded.tellFullness(loaded);
             volumes.survey.add(VolumeUse.of(
                     tenure.app().name(),
                     loaded.bytes().orElse(0),
@@ -362,15 +359,18 @@ final class HeldVolume implements LoadedVolume.Holder {
         } else if (volume.isProvisional()) {
             takeBack(volume, () -> over.accept(true));
         } else {
-            recorded.expectLast();
-            volume.measure();
-            volume.awaitSettled(isSettled -> {
-                if (isSettled) {
-                    recorded.review(volume);
-                } else {
-                    changed(); // Those who wait hear of the end before the holder does.
-                }
-                over.accept(isSettled);
+            // The write that records the last save may be the slot's last for long, so it must know whether the volume
+            // is full.
+            volume.measureThen(() -> {
+                recorded.expectLast();
+                volume.awaitSettled(isSettled -> {
+                    if (isSettled) {
+                        recorded.review(volume);
+                    } else {
+                        changed(); // Those who wait hear of the end before the holder does.
+                    }
+                    over.accept(isSettled);
+                });
             });
         }
     }

@@ -92,6 +92,9 @@ public interface Keeper {
     }
 
     interface Listener {
+        /** The bucket has answered one more of the calls that load and open it. */
+        void movedOn();
+
         void loaded();
 
         void opened(long mark, Lineage lineage);

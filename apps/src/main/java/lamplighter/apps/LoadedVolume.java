@@ -96,6 +96,9 @@ public final class LoadedVolume {
         final Consumer<Boolean> outcome;
         Timer deadline = Timer.NONE;
 
+        /** Whether its time counts from the bucket's last answer. */
+        boolean isForOpening;
+
         Wait(LongPredicate isOver, Consumer<Boolean> outcome) {
             this.isOver = isOver;
             this.outcome = outcome;
@@ -161,6 +164,7 @@ public final class LoadedVolume {
     private long memoryBytes;
     private OptionalLong bytes = OptionalLong.empty();
     private int files;
+    private long measurements;
     private long uncountedSaves;
 
     /** The most changes that it has been seen to have. A keeper of 0.7.0 wipes its count when the volume fails. */
@@ -265,6 +269,13 @@ public final class LoadedVolume {
 
     void measure() {
         kept.measure();
+    }
+
+    /** Goes on once a new measurement has come, or the volume has ended. */
+    void measureThen(Runnable then) {
+        long before = measurements;
+        measure();
+        var _ = begin(_ -> measurements > before, _ -> then.run());
     }
 
     /** What its tree of files took when it was last measured. */
@@ -422,11 +433,11 @@ public final class LoadedVolume {
     }
 
     void awaitLoaded(Consumer<Boolean> outcome) {
-        var _ = await(_ -> state != State.LOADING && state != State.ENDED, outcome);
+        limited(begin(_ -> state != State.LOADING && state != State.ENDED, outcome)).isForOpening = true;
     }
 
     void awaitOpen(Consumer<Boolean> outcome) {
-        var _ = await(_ -> isOpen(), outcome);
+        limited(begin(_ -> isOpen(), outcome)).isForOpening = true;
     }
 
     /** One that replaces the volume is over only at the volume's end. */
@@ -449,6 +460,7 @@ public final class LoadedVolume {
     }
 
     private Wait limited(Wait wait) {
+        wait.deadline.cancel();
         wait.deadline = traffic.after(LONGEST_WAIT, () -> wait.end(false));
         return wait;
     }
@@ -573,6 +585,11 @@ public final class LoadedVolume {
 
     private final class News implements Keeper.Listener {
         @Override
+        public void movedOn() {
+            waits.stream().filter(wait -> wait.isForOpening).forEach(LoadedVolume.this::limited);
+        }
+
+        @Override
         public void loaded() {
             state = state == State.LOADING ? State.LOADED : state;
             review();
@@ -640,6 +657,8 @@ public final class LoadedVolume {
         public void measured(long held, long memory) {
             bytes = OptionalLong.of(held);
             memoryBytes = memory;
+            measurements++;
+            review();
         }
 
         @Override

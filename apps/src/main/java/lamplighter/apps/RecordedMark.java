@@ -1,6 +1,7 @@
 package lamplighter.apps;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
@@ -23,6 +24,7 @@ final class RecordedMark {
 
     private LocalTick recordedAt = LocalTick.LONG_AGO;
     private boolean owesLast;
+    private long quotaBytes = Long.MAX_VALUE;
 
     RecordedMark(AppTenure tenure, Scheduler clock) {
         this.tenure = tenure;
@@ -49,8 +51,12 @@ final class RecordedMark {
 
     /** About once a second, while the volume is open. */
     void tend(LoadedVolume volume) {
-        if (!clock.now().isBefore(recordedAt.plus(RECORD_EVERY)) && volume.hasChanged()) {
-            record(volume);
+        if (!clock.now().isBefore(recordedAt.plus(RECORD_EVERY))
+                && volume.hasChanged()
+                && volume.volume().mark() > mark) {
+            recordedAt = clock.now();
+            // Should this mark turn out to be the run's last, no later write would say that the volume is full.
+            volume.measureThen(() -> record(volume));
         }
     }
 
@@ -71,10 +77,23 @@ final class RecordedMark {
         }
     }
 
+    void setQuota(long bytes) {
+        quotaBytes = bytes;
+    }
+
+    /** That news causes no write, but goes with the next. */
+    void tellFullness(LoadedVolume volume) {
+        if (volume.bytes().isPresent()) {
+            tenure.volumeIsNearlyFull(
+                    volume.isNearlyFull(quotaBytes) ? OptionalLong.of(volume.roomAt()) : OptionalLong.empty());
+        }
+    }
+
     private void record(LoadedVolume volume) {
         if (hasFirst && volume.volume().mark() > mark) {
             mark = volume.volume().mark();
             recordedAt = clock.now();
+            tellFullness(volume);
             tenure.volumeSaved(volume.volume(), _ -> {});
         }
     }

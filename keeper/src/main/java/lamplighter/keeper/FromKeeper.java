@@ -17,6 +17,9 @@ public sealed interface FromKeeper {
         }
     }
 
+    /** The bucket has answered one more of the calls that load and open it. */
+    record MovedOn(int handle) implements FromKeeper {}
+
     /** The tree is in memory. This comes again if the volume was found changed before it was mounted. */
     record Loaded(int handle) implements FromKeeper {}
 

@@ -19,6 +19,7 @@ import lamplighter.keeper.loop.Loop;
 import lamplighter.keeper.packets.PacketGate;
 import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.state.app.VolumeEdit;
+import lamplighter.volume.Answers;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
 import lamplighter.volume.SaveResult;
@@ -52,6 +53,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private final Loop loop;
     private final Shelf shelf;
     private final Allowance allowance;
+    private final Answers answers;
     private final Loader loader;
     private final Consumer<FromKeeper> out;
     private final int handle;
@@ -102,7 +104,8 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         this.allowance = allowance;
         this.out = out;
         handle = load.handle();
-        loader = new Loader(store, shelf, leaseRunning, this);
+        answers = new Answers(store.context().bucket(), () -> tell(new FromKeeper.MovedOn(handle)));
+        loader = new Loader(new VolumeStore(store.context().on(answers), store.id()), shelf, leaseRunning, this);
     }
 
     void start() {
@@ -177,6 +180,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         if (hasEnded) {
             return;
         }
+        answers.stop();
         shelf.keepOnly(volume.objects());
         unattended = volume;
         if (!isHeld) {
@@ -420,6 +424,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                 && (saver != null ? saver.hasRoom() : tree.unsentBytes() < MOST_UNOPENED_BYTES && !tree.isCrowded());
         if (!hasRoom && saver != null && saver.volume().unsentBytes() == 0) {
             requireNonNull(writeBacks).letSavesGo();
+            // The cut that would make room waits for the rest of the pages. They make objects, whose uploads then set
+            // the pace.
+            return writeBacks.holdsCut() && !saver.isFreeingMemory();
         }
         return hasRoom;
     }

@@ -80,8 +80,34 @@ class FaultsTest extends WithMachine {
         TestVolume heir = newMachine(bucket).load("shop", 1);
         heir.askToMount();
 
-        assertThat(heir.next(FromKeeper.class))
+        assertThat(heir.next(FromKeeper.class, news -> !(news instanceof FromKeeper.MovedOn)))
                 .isEqualTo(new FromKeeper.Ended(heir.handle, Cause.STATE_LOST, key + " is " + how, 0));
+    }
+
+    @Test
+    void anOpeningTellsOfItsProgressWhileItsWriteIsHeld() {
+        bucket.hold(HEAD_PUT);
+        TestVolume volume = machine.load("shop", 0);
+        volume.send(new ToKeeper.Open(volume.handle, 1, 0, null));
+
+        volume.next(FromKeeper.MovedOn.class);
+
+        assertThat(volume.counters().saved()).isNegative();
+    }
+
+    @Test
+    void theCountOfChangesHasLazyOnesAndOutlastsTheVolume() {
+        TestVolume volume = machine.open("shop");
+        volume.lazy = List.of("*.log");
+        volume.mount().gate();
+        bucket.hold(HEAD_PUT);
+        volume.run("echo x >a.log");
+        Counters counters = volume.counters();
+        assertThat(counters.written()).isLessThanOrEqualTo(counters.saved());
+
+        volume.abandon();
+
+        assertThat(counters.changed()).isGreaterThan(counters.saved()).isLessThan(Long.MAX_VALUE);
     }
 
     @Test

@@ -56,16 +56,16 @@ public final class LossWatch {
         }
         return over(session, List.of(member.box()), _ -> true, command)
                 .thenCompose(result -> new Beats(session).read(member.box()).thenApply(stored -> {
-                    int open = stored.map(Beats.Stored::beat)
+                    boolean wasSilent = stored.map(Beats.Stored::beat)
                             .filter(beat ->
                                     beat.isSealed() && beat.incarnation().equals(member.incarnation()))
                             .map(beat -> beat.load().usage().volumes())
-                            .map(VolumeUse::open)
-                            .orElse(0);
-                    if (open > 0) {
+                            .filter(volumes -> volumes.open() > 0)
+                            .isPresent();
+                    if (wasSilent) {
                         throw OperatorException.conflict(
-                                "that is done, but %s was silent, with %d open volumes: whatever their apps wrote after the last save is lost. No reply had confirmed it"
-                                        .formatted(member.box(), open));
+                                "that is done, but %s was silent with volumes open: whatever their apps wrote after the last save is lost. No reply had confirmed it"
+                                        .formatted(member.box()));
                     }
                     return result;
                 }));

@@ -66,6 +66,7 @@ record GuardedKeeper(KeeperLink link) implements Keeper {
                 counters = link.counters(handle);
             }
             switch (news) {
+                case FromKeeper.MovedOn _ -> listener.movedOn();
                 case FromKeeper.Loaded _ -> listener.loaded();
                 case FromKeeper.Opened opened ->
                     listener.opened(opened.mark(), requireNonNullElse(opened.lineage(), Lineage.NONE));

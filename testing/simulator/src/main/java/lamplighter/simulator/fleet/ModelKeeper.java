@@ -16,6 +16,7 @@ import lamplighter.protocol.kernel.time.Scheduler;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.VolumeEdit;
 import lamplighter.simulator.kernel.VirtualProcess;
+import lamplighter.volume.Answers;
 import lamplighter.volume.Contents;
 import lamplighter.volume.Ending;
 import lamplighter.volume.Mark;
@@ -98,12 +99,14 @@ public final class ModelKeeper implements Keeper {
     final class Kept implements Volume, Contents {
         private final int handle = byHandle.size();
         private final Scope scope = new Scope(machine.contextOf(process));
+        private final Answers answers;
         private final VolumeStore store;
 
         /** The last is the acting agent's. The others hear only of saves, and of the end. */
         private final List<Listener> listeners = new ArrayList<>();
 
         private Scheduler.Timer reading = Scheduler.Timer.NONE;
+        private Scheduler.Timer lateOpening = Scheduler.Timer.NONE;
         private boolean isOpening;
         private @Nullable View view;
         private lamplighter.volume.@Nullable Volume opened;
@@ -123,7 +126,13 @@ public final class ModelKeeper implements Keeper {
         private boolean hasEnded;
 
         Kept(AppVolume stored, Listener listener) {
-            store = new VolumeStore(scope.context(), new VolumeId(stored.id()));
+            answers = new Answers(
+                    scope.context().bucket(),
+                    () -> tell(told -> {
+                        watchOpening();
+                        told.movedOn();
+                    }));
+            store = new VolumeStore(scope.context().on(answers), new VolumeId(stored.id()));
             listeners.add(listener);
         }
 
@@ -159,7 +168,7 @@ public final class ModelKeeper implements Keeper {
         @Override
         public void open(long generation, long floor, @Nullable String incarnation) {
             isOpening = true;
-            apps.traffic.after(LATE_OPENING, this::checkOpening);
+            watchOpening();
             order(() -> {
                 reading.cancel();
                 var _ = store.open(
@@ -181,8 +190,16 @@ public final class ModelKeeper implements Keeper {
         private void checkOpening() {
             if (apps.servingLeft().isPositive() || !apps.agent.wouldServe().isEmpty()) {
                 failOpening();
-            } else if (isOpening && !hasEnded) {
-                apps.traffic.after(LATE_OPENING, this::checkOpening);
+            } else {
+                watchOpening();
+            }
+        }
+
+        /** An opening that the bucket keeps answering is only slow. */
+        private void watchOpening() {
+            lateOpening.cancel();
+            if (isOpening && !hasEnded) {
+                lateOpening = apps.traffic.after(LATE_OPENING, this::checkOpening);
             }
         }
 
@@ -193,6 +210,7 @@ public final class ModelKeeper implements Keeper {
         }
 
         private void opened(lamplighter.volume.Volume volume, boolean isUnchanged) {
+            answers.stop();
             opened = volume;
             if (wasMounted && !isUnchanged) {
                 end(Cause.OVERTAKEN, "it has changed since it was loaded");

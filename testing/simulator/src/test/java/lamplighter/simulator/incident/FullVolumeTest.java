@@ -89,7 +89,6 @@ class FullVolumeTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/full-closed-volume-leaves-status.md", withExceptions = Gap.class)
     void andAfterItsBoxHasDiedBeforeTheSlotsNextWrite() {
         build(3, 1, 1, Settings.DEFAULT, Set.of());
         fleet.keepVolumes();
@@ -109,6 +108,18 @@ class FullVolumeTest extends Incident {
 
         owner().powerOff();
         runFor(60);
+
+        assertThat(status().volumes().examples()).containsExactly(SHOP);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/full-closed-volume-leaves-status.md", withExceptions = Gap.class)
+    void andOnceItsQuotaIsLoweredAgain() {
+        fillAndLetItSleep();
+        complete(fleet.operator().drain(owner().name()));
+        setQuota("2GiB");
+
+        setQuota("1GiB");
 
         if (status().volumes().examples().isEmpty()) {
             throw new Gap("status names a full volume");

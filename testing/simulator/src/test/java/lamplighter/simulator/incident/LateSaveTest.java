@@ -122,7 +122,7 @@ class LateSaveTest extends Incident {
         box.powerOff();
         runUntil(evict::isOver);
 
-        assertThat(evict.wasRefusedWith("was silent, with 1 open volumes")).isTrue();
+        assertThat(evict.wasRefusedWith("was silent with volumes open")).isTrue();
     }
 
     @Test

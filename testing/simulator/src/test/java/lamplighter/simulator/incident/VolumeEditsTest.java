@@ -15,7 +15,6 @@ import lamplighter.simulator.fleet.BoxMachine;
 import lamplighter.simulator.fleet.Command;
 import lamplighter.simulator.fleet.DefinitionCommand;
 import lamplighter.simulator.fleet.RunFiles;
-import lamplighter.simulator.incident.KnownGapsTest.Gap;
 import lamplighter.volume.Mark;
 import lamplighter.volume.ReadResult;
 import lamplighter.volume.View;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots and restores that meet a box which has the volume open. {@code EditsHold} judges every reply that follows one. */
 class VolumeEditsTest extends Incident {
@@ -95,7 +93,6 @@ class VolumeEditsTest extends Incident {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/slow-opening-is-a-failed-start.md", withExceptions = Gap.class)
     void anOpeningThatIsOnlySlowIsNoFailedStart() {
         openWithVolume();
         BoxMachine dead = owner();
@@ -113,9 +110,8 @@ class VolumeEditsTest extends Incident {
         runFor(30);
 
         assertThat(get()).isInstanceOf(Answer.Served.class);
-        if (first instanceof Answer.AppFailed) {
-            throw new Gap("an app whose volume is still opening has not failed");
-        }
+        assertThat(first).isNotInstanceOf(Answer.AppFailed.class);
+        assertThat(owner()).isSameAs(heir);
     }
 
     private void openWithVolume() {
