@@ -105,6 +105,9 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
         this.out = out;
         handle = load.handle();
         answers = new Answers(store.context().bucket(), () -> tell(new FromKeeper.MovedOn(handle)));
+        if (load.format() == null) {
+            answers.stop(); // An agent of 0.7.0 could not read that news.
+        }
         loader = new Loader(new VolumeStore(store.context().on(answers), store.id()), shelf, leaseRunning, this);
     }
 

@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.state.beat.VolumeUse;
 import lamplighter.protocol.state.beat.VolumeUse.Loss;
 import lamplighter.protocol.state.roster.Member;
 import lamplighter.protocol.state.roster.Owner;

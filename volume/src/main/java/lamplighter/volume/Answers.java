@@ -26,7 +26,7 @@ public final class Answers implements Bucket {
         this.movedOn = movedOn;
     }
 
-    /** The volume is open. */
+    /** The volume is open, or nobody listens. */
     public void stop() {
         heard = null;
     }
