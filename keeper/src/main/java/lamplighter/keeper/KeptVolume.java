@@ -64,7 +64,11 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     private @Nullable Saver saver;
     private ToKeeper.@Nullable Mount nextMount;
     private @Nullable Mounting mounting;
+    private @Nullable String cgroup;
     private @Nullable PacketGate gate;
+
+    /** How many of the tree's changes the app had made when the counters were last set. */
+    private long appsChanges;
 
     /** From the opening until it has a saver. */
     private @Nullable Volume unattended;
@@ -249,6 +253,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
                 loaded.index().tree().progress().countHold();
                 changed();
             }
+            cgroup = nextMount.cgroup();
             mounting = new Mounting(nextMount, loaded, loop, requireNonNull(waits), this);
             nextMount = null;
             account(loaded.index().tree());
@@ -283,6 +288,7 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
 
     @Override
     public void mounted(Mappings mappings) {
+        Optional.ofNullable(cgroup).map(Path::of).ifPresent(mappings::setCgroup);
         requireNonNull(writeBacks).mounted(mappings);
         if (saver != null) {
             saver.wake();
@@ -406,7 +412,10 @@ final class KeptVolume implements Loader.Listener, Mounting.Host {
     public void changed() {
         if (loaded != null && counters != null) {
             Progress progress = loaded.index().tree().progress();
-            counters.setChanged(progress.changed());
+            if (progress.byTheApp() > appsChanges) {
+                appsChanges = progress.byTheApp();
+                counters.setChanged(progress.due());
+            }
             counters.setWritten(progress.written());
             requireNonNull(writeBacks).changed();
             if (saver != null) {

@@ -127,14 +127,7 @@ final class Mounting implements Backing {
                     host.gate(order.network());
                 }
                 session = new Session(
-                        Path.of(order.namespace()),
-                        Path.of(order.path()),
-                        order.cgroup() == null ? null : Path.of(order.cgroup()),
-                        order.ids(),
-                        loop,
-                        tree,
-                        this,
-                        waits);
+                        Path.of(order.namespace()), Path.of(order.path()), order.ids(), loop, tree, this, waits);
                 host.mounted(session.mappings());
             }
         } catch (Refusal refusal) {

@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import lamplighter.keeper.FromKeeper.Cause;
-import lamplighter.protocol.kernel.Format;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,7 +87,6 @@ class FaultsTest extends WithMachine {
     @Test
     void anOpeningTellsOfItsProgressWhileItsWriteIsHeld() {
         bucket.hold(HEAD_PUT);
-        machine.format = Format.V5;
         TestVolume volume = machine.load("shop", 0);
         volume.send(new ToKeeper.Open(volume.handle, 1, 0, null));
 

@@ -1,6 +1,7 @@
 package lamplighter.keeper.fuse;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +28,6 @@ public final class Mappings {
 
     private final Progress progress;
     private final DirtyPages dirtyPages;
-    private final Freezer freezer;
     private final int root;
     private final Loop loop;
     private final Consumer<String> failed;
@@ -38,18 +38,23 @@ public final class Mappings {
 
     private @Nullable Syncer syncer;
     private Timer slow = Timer.NONE;
+    private Freezer freezer = new Freezer(null);
     private long arrivals;
     private boolean isSlow;
     private boolean isClosed;
 
     /** @param failed told if stores could not be had. Nothing may be confirmed after that. */
-    Mappings(Progress progress, int root, Freezer freezer, Loop loop, Consumer<String> failed) {
-        this.freezer = freezer;
+    Mappings(Progress progress, int root, Loop loop, Consumer<String> failed) {
         this.progress = progress;
         this.root = root;
         this.loop = loop;
         this.failed = failed;
         dirtyPages = new DirtyPages(root);
+    }
+
+    /** Before the first write-back. It has all the run's processes. */
+    public void setCgroup(Path cgroup) {
+        freezer = new Freezer(cgroup);
     }
 
     /** Whether a mapping may hold stores that are worth a save. */

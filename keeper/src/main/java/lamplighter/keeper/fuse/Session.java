@@ -16,7 +16,6 @@ import lamplighter.volume.tree.Piece;
 import lamplighter.volume.tree.Refusal;
 import lamplighter.volume.tree.RegularFile;
 import lamplighter.volume.tree.Tree;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One mount of a tree, served on its volume's thread. Only a read can wait, and other requests are served meanwhile.
@@ -59,15 +58,7 @@ public final class Session implements Loop.Source {
     private boolean isClosed;
 
     /** Mounts the tree on a folder of the mount namespace, which is named by a file such as {@code /proc/PID/ns/mnt}. */
-    public Session(
-            Path namespace,
-            Path folder,
-            @Nullable Path cgroup,
-            Ids ids,
-            Loop loop,
-            Tree tree,
-            Backing backing,
-            Delays delays)
+    public Session(Path namespace, Path folder, Ids ids, Loop loop, Tree tree, Backing backing, Delays delays)
             throws IOException {
         this.delays = delays;
         this.loop = loop;
@@ -75,7 +66,7 @@ public final class Session implements Loop.Source {
         this.backing = backing;
         readAhead = new ReadAhead(tree.data(), backing);
         device = Device.mount(namespace, folder);
-        mappings = new Mappings(tree.progress(), device.root(), new Freezer(cgroup), loop, backing::failed);
+        mappings = new Mappings(tree.progress(), device.root(), loop, backing::failed);
         requests = new Requests(
                 tree,
                 ids,

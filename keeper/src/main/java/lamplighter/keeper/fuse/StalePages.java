@@ -51,11 +51,7 @@ public final class StalePages implements Loop.Source {
         this.device = device;
         this.hidesWrite = hidesWrite;
         tree.setQuota(Quota.of(1 << 20));
-        requests = new Requests(
-                tree,
-                new Ids(0, 1),
-                new Mappings(tree.progress(), -1, new Freezer(null), loop, _ -> {}),
-                (_, _) -> true);
+        requests = new Requests(tree, new Ids(0, 1), new Mappings(tree.progress(), -1, loop, _ -> {}), (_, _) -> true);
     }
 
     /** @throws IOException if this machine cannot mount a volume at all */

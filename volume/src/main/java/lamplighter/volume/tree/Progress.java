@@ -43,11 +43,6 @@ public final class Progress {
         return written;
     }
 
-    /** What {@link #due} was after the app's last change, lazy or not. */
-    public long changed() {
-        return Math.max(written, lazilyWritten);
-    }
-
     /** Changes to what these match hold no reply. See {@link Glob}. */
     public void setLazy(List<String> globs) {
         lazy = globs.stream().map(Glob::new).toList();
@@ -60,7 +55,7 @@ public final class Progress {
 
     /** The app has synced a file or a folder. Output waits for all lazy changes so far, since a head cannot hold one without the others. */
     public void sync() {
-        written = changed();
+        written = Math.max(written, lazilyWritten);
     }
 
     /** Whether a change to the file would be saved soon. */
