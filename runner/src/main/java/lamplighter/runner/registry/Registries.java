@@ -21,10 +21,16 @@ public final class Registries {
     /** Hosts on loopback that speak no TLS. */
     final Map<String, Boolean> plain = memory(128);
 
-    /** Until which {@link System#nanoTime} a registry wants no requests of a kind. Some ration only manifests. */
+    /**
+     * Until which {@link System#nanoTime} a repository wants no requests of a kind. Some registries ration only manifests. Many ration each
+     * account or repository, so one's refusal says nothing of another.
+     */
     final Map<Ration, Long> rationedUntil = memory(1024);
 
-    record Ration(String host, boolean ofBlobs) {}
+    record Ration(Endpoint endpoint, boolean ofBlobs) {}
+
+    /** Hosts that have kept a request waiting, and have answered none since. They are asked last. */
+    final Map<String, Boolean> silent = memory(128);
 
     public Registries(SettingsFiles files) {
         this.files = files;

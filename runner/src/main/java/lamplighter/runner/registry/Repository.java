@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import lamplighter.runner.registry.Curl.Option;
 import lamplighter.runner.tools.Tool;
 import org.jspecify.annotations.Nullable;
@@ -149,10 +150,14 @@ public final class Repository {
             throws IOException {
         var watch = new CallersWatch(outer);
         var left = new ArrayList<>(endpoints);
-        left.sort(Comparator.comparing(endpoint -> !endpoint.equals(lastGood)));
-        while (true) {
+        Set<String> silent = Set.copyOf(known.silent.keySet());
+        Endpoint good = lastGood;
+        left.sort(Comparator.comparing((Endpoint endpoint) -> !endpoint.equals(good))
+                .thenComparing(endpoint -> silent.contains(endpoint.host())));
+        for (boolean isFirstRound = true; ; isFirstRound = false) {
             Later soonest = null;
             for (Endpoint endpoint : List.copyOf(left)) {
+                transfer.hasOthersToAsk = isFirstRound && !endpoint.equals(left.getLast());
                 try {
                     boolean wasBegun =
                             transfer.resumes && transfer.file.toFile().length() > 0;
@@ -165,11 +170,18 @@ public final class Repository {
                                 : new IOException("its mirror sends wrong bytes");
                     }
                     lastGood = endpoint;
+                    known.silent.remove(endpoint.host());
                     return endpoint;
+                } catch (Transfer.Slow _) {
+                    known.silent.put(endpoint.host(), true);
+                    soonest = new Later("its mirror is slow", Duration.ZERO);
                 } catch (Later later) {
                     soonest = soonest == null || later.pause.compareTo(soonest.pause) < 0 ? later : soonest;
                 } catch (IOException failure) {
                     watch.throwUnlessOfEndpoint(failure);
+                    if (failure instanceof Unresponsive) {
+                        known.silent.put(endpoint.host(), true);
+                    }
                     left.remove(endpoint);
                     if (left.isEmpty()) {
                         throw failure;
@@ -202,7 +214,7 @@ public final class Repository {
     }
 
     private void getFrom(Endpoint endpoint, String path, Transfer transfer, Tool.Watch watch) throws IOException {
-        var ration = new Registries.Ration(endpoint.host(), path.startsWith("blobs/"));
+        var ration = new Registries.Ration(endpoint, path.startsWith("blobs/"));
         Long until = known.rationedUntil.get(ration);
         if (until != null && until - System.nanoTime() > 0) {
             throw rationed(Duration.ofNanos(until - System.nanoTime()));

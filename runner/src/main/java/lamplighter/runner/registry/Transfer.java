@@ -21,6 +21,14 @@ final class Transfer {
         private static final long serialVersionUID = 1;
     }
 
+    /** So long is a small file awaited, before the other endpoints get their first try. A cache may fetch a whole blob before it sends a byte. */
+    static final Duration FIRST_TRY = Duration.ofSeconds(5);
+
+    /** Its endpoint may be asked again once the others have failed. */
+    static final class Slow extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     final Path file;
     final boolean resumes;
     final boolean wantsBody;
@@ -29,6 +37,9 @@ final class Transfer {
 
     /** The most that the file has had. A registry that cannot resume gains no patience by sending its start again. */
     private long reached;
+
+    /** Whether an endpoint has yet to be asked, beside the one whose turn it is. */
+    boolean hasOthersToAsk;
 
     private boolean hasGrown;
     private Duration idle = Duration.ZERO;
@@ -69,6 +80,9 @@ final class Transfer {
                 bytes = now;
                 if (!measure() && now != atStart && silence.compareTo(STALL) > 0) {
                     throw new Stalled();
+                }
+                if (hasOthersToAsk && !resumes && silence.compareTo(FIRST_TRY) > 0) {
+                    throw new Slow();
                 }
                 // Bytes that come for the second time cost no patience until their request has failed.
                 if (silence.compareTo(patienceLeft()) > 0) {

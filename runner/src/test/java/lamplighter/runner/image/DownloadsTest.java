@@ -156,12 +156,29 @@ class DownloadsTest {
         registry.handler = request -> request.reply(
                 429, "", "Date: Mon, 01 Jan 2001 10:00:00 GMT", "Retry-After: Mon, 01 Jan 2001 11:00:00 GMT");
 
-        for (String app : List.of("first", "second")) {
-            assertThatThrownBy(() -> fetcher.lookUp(registry.ref(app, "base")))
+        for (String tag : List.of("first", "second")) {
+            assertThatThrownBy(() -> fetcher.lookUp(registry.ref("shop", tag)))
                     .hasMessageContaining("too many requests");
         }
 
         assertThat(registry.requests).hasSize(1);
+    }
+
+    @Test
+    void oneRepositorysRationHoldsNoOtherBack() throws IOException {
+        registry.handler = request -> {
+            if (request.path().contains("/greedy/")) {
+                request.reply(429, "", "Retry-After: 3600");
+            } else {
+                request.serve();
+            }
+        };
+        assertThatThrownBy(() -> fetcher.lookUp(registry.ref("greedy", "base")))
+                .hasMessageContaining("too many requests");
+
+        obtain(fetcher, registry.ref("shop", "base"), WANTED);
+
+        assertThat(registry.requestsFor("/greedy/")).hasSize(1);
     }
 
     /** The orphan's fetch has its turn while the other still waits for its registry, which never answers. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,44 @@ class RegistrySettingsTest {
                 .allMatch(request -> request.path().startsWith("/v2/origin/shop/blobs/"));
         assertThatThrownBy(() -> fetcher.lookUp(registry.ref("banned/shop", "app")))
                 .hasMessageContaining("blocks");
+    }
+
+    private void mirrorAtOther() throws IOException {
+        Files.writeString(
+                shop.settings.resolve("registries.conf"),
+                "[[registry]]\nlocation = \"%s\"\n[[registry.mirror]]\nlocation = \"%s\"\n"
+                        .formatted(registry.host(), other.host()));
+    }
+
+    @Test
+    void aMirrorThatHangsIsAwaitedOnceAndNotForEachStep() throws IOException {
+        mirrorAtOther();
+        var end = new CountDownLatch(1);
+        other.handler = _ -> end.await();
+
+        fetcher.lookUp(registry.ref("shop", "app"));
+        obtain(fetcher, registry.ref("shop", "app"), WANTED);
+
+        assertThat(other.requests).hasSizeLessThan(2);
+        end.countDown();
+    }
+
+    @Test
+    void aSlowMirrorIsAskedAgainIfItsRegistryFails() throws IOException {
+        mirrorAtOther();
+        var registryWasAsked = new CountDownLatch(1);
+        registry.handler = request -> {
+            registryWasAsked.countDown();
+            request.reply(503, "");
+        };
+        other.handler = request -> {
+            registryWasAsked.await();
+            request.serve();
+        };
+
+        obtain(fetcher, registry.ref("shop", "app"), WANTED);
+
+        assertThat(other.requestsFor("/blobs/")).isNotEmpty();
     }
 
     @Test
