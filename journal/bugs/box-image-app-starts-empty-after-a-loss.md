@@ -12,4 +12,6 @@
 
 **Cost.** A recovery lists the volumes once, if an app with no definition has lost its record. It then needs every volume bucket. A backup lists once for each such app. Deleting an app with no definition takes one more listing.
 
+`backup-drops-a-box-image-volume` still exits 1, since it wants the backup to name a loss. The backup now has the volume, and the restored app had its file.
+
 **Test.** `UndefinedAppsVolumeTest`.

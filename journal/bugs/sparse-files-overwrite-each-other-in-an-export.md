@@ -10,6 +10,6 @@
 
 **Not built.** With a stand-in name for each, BusyBox would report success, and write each file's map and parts in place of its contents. Zeros in place of holes would suit it, but could take the import past the quota.
 
-**Cost.** BusyBox still could not unpack an export that had holes, [until later](busybox-cannot-unpack-holes.md).
+**Cost.** BusyBox still cannot unpack an export that has holes.
 
 **Tests.** `ArchiveIT.aFileWithHolesIsUnpackedRightlyOrNotAtAll`.

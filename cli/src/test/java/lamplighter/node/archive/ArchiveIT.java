@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archives that real programs write go through a tree, and real programs read them back. */
@@ -94,7 +93,7 @@ class ArchiveIT {
             byte[] root = new Unpacking(new TarReader(in), folders, quota, sink)
                     .run(false)
                     .root();
-            var export = new Export(new VolumeCopy(root, spool), folders, quota.bytes());
+            var export = new Export(new VolumeCopy(root, spool), folders);
             new Packing(new Listing(export), spool, out, (_, _) -> {}).run();
         }
     }
@@ -122,38 +121,21 @@ class ArchiveIT {
         assertThat(dir.resolve("out.tar")).hasSameBinaryContentAs(dir.resolve("in.tar"));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1 << 20, 128 << 10})
-    void aFileWithHolesIsUnpackedRightlyOrNotAtAll(int quota) throws Exception {
+    @Test
+    void aFileWithHolesIsUnpackedRightlyOrNotAtAll() throws Exception {
         sh(
                 "mkdir data; for name in a b $(printf 'c%.0s' $(seq 120)); do echo $name >data/$name; truncate -s 64K data/$name; done; tar -cSf in.tar data");
 
-        passThrough(Quota.of(quota));
+        passThrough(Quota.of(1 << 20));
 
         sh("python3 -m tarfile -e out.tar python; diff -r data python/data");
         sh("mkdir box; if %s tar -C box -xf out.tar; then diff -r data box/data; fi".formatted(Tools.find("busybox")));
     }
 
     @Test
-    void busyBoxUnpacksAFileWithHolesAndAnImportMakesThemHolesAgain() throws Exception {
-        sh(
-                "mkdir data box gnu; echo text >data/file; echo more | dd of=data/file bs=1 seek=2M status=none; truncate -s 3M data/file;"
-                        + " ln data/file data/same; tar -cSf in.tar data");
-
-        passThrough(Quota.of(4 << 20));
-
-        assertThat(sh("%s tar -C box -xf out.tar 2>&1; tar -C gnu -xf out.tar 2>&1".formatted(Tools.find("busybox"))))
-                .isEmpty();
-        sh("diff -r data box/data; diff -r data gnu/data; mv out.tar in.tar");
-        passThrough(Quota.of(1 << 20));
-        sh("mkdir again; tar -C again -xf out.tar; diff -r data again/data");
-        assertThat(Files.size(dir.resolve("out.tar"))).isLessThan(64 << 10);
-    }
-
-    @Test
     @ExpectedToFail(value = "journal/bugs/busybox-cannot-unpack-holes.md", withExceptions = Gap.class)
-    void evenIfTheHolesExceedTheQuota() throws Exception {
-        sh("mkdir data box; echo text >data/file; truncate -s 2M data/file; tar -cSf in.tar data");
+    void busyBoxUnpacksAFileWithHoles() throws Exception {
+        sh("mkdir data box; echo text >data/file; truncate -s 64K data/file; tar -cSf in.tar data");
         passThrough(Quota.of(1 << 20));
 
         String outcome = sh("%s tar -C box -xf out.tar 2>&1 || echo stopped".formatted(Tools.find("busybox")));

@@ -14,7 +14,6 @@ import lamplighter.volume.tree.Owner;
  * @param modified in nanoseconds since 1970
  * @param size of a file, with its holes
  * @param parts those of a file that the archive has, in order
- * @param isFilled whether the archive has zeros in place of the file's holes
  */
 record Member(
         String name,
@@ -24,12 +23,8 @@ record Member(
         Owner owner,
         long modified,
         long size,
-        List<Part> parts,
-        boolean isFilled) {
+        List<Part> parts) {
     static final int BLOCK = 512;
-
-    /** The comment of a member that {@link #isFilled}. Every other tar ignores a comment in silence. */
-    static final String FILLED = "lamplighter: zeros are holes";
 
     enum Kind {
         FILE('0'),
@@ -48,10 +43,6 @@ record Member(
     record Part(long offset, long length) {}
 
     long storedBytes() {
-        return lengthOf(parts);
-    }
-
-    static long lengthOf(List<Part> parts) {
         return parts.stream().mapToLong(Part::length).sum();
     }
 

@@ -1,6 +1,5 @@
 package lamplighter.node.archive;
 
-import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -17,17 +16,12 @@ import lamplighter.volume.tree.RegularFile;
 import lamplighter.volume.tree.Symlink;
 import lamplighter.volume.tree.Tree;
 
-/**
- * Writes a copied volume as an archive.
- *
- * <p>BusyBox's tar needs zeros in place of holes. It gets them if the volume would then still fit its quota, which bounds the archive.
- */
+/** Writes a copied volume as an archive. */
 public final class Packing {
     private static final int CHUNK = 1 << 20;
 
     private final Tree tree;
     private final List<Named> members;
-    private final long quota;
     private final TarWriter archive;
     private final Spool spool;
     private final Download.Meter meter;
@@ -37,28 +31,20 @@ public final class Packing {
     public Packing(Listing listing, Spool spool, OutputStream out, Download.Meter meter) {
         tree = listing.tree;
         members = listing.members;
-        quota = listing.export.quota();
         this.spool = spool;
         archive = new TarWriter(out);
         this.meter = meter;
     }
 
     public void run() throws IOException {
-        long holes = members.stream()
-                .map(Named::inode)
-                .distinct()
-                .mapToLong(
-                        inode -> inode instanceof RegularFile file ? file.size() - Member.lengthOf(partsOf(file)) : 0)
-                .reduce(0, LongMath::saturatedAdd);
-        boolean fillsHoles = holes <= quota - tree.usage().bytes();
-        meter.add(0, tree.usage().bytes() + (fillsHoles ? holes : 0));
+        meter.add(0, tree.usage().bytes());
         for (Named member : members) {
-            write(member, fillsHoles);
+            write(member);
         }
         archive.finish();
     }
 
-    private void write(Named member, boolean fillsHoles) throws IOException {
+    private void write(Named member) throws IOException {
         String path = member.path();
         Inode inode = member.inode();
         Named first = inode.links() > 1 ? firstNames.putIfAbsent(inode, member) : null;
@@ -69,23 +55,17 @@ public final class Packing {
         } else if (inode instanceof Symlink link) {
             begin(path, Member.Kind.SYMLINK, link.target(), inode);
         } else if (inode instanceof RegularFile file) {
-            writeFile(path, file, fillsHoles);
+            writeFile(path, file);
         } else {
             begin(path, Member.Kind.FIFO, "", inode);
         }
     }
 
-    private List<Member.Part> partsOf(RegularFile file) {
-        return tree.data().parts(file, Member.BLOCK).stream()
+    private void writeFile(String path, RegularFile file) throws IOException {
+        List<Member.Part> parts = tree.data().parts(file, Member.BLOCK).stream()
                 .map(range -> new Member.Part(range.lowerEndpoint(), range.upperEndpoint() - range.lowerEndpoint()))
                 .toList();
-    }
-
-    private void writeFile(String path, RegularFile file, boolean fillsHoles) throws IOException {
-        List<Member.Part> written = partsOf(file);
-        boolean isFilled = fillsHoles && Member.lengthOf(written) < file.size();
-        List<Member.Part> parts = isFilled ? List.of(new Member.Part(0, file.size())) : written;
-        archive.begin(member(path, Member.Kind.FILE, "", file, file.size(), parts, isFilled));
+        archive.begin(member(path, Member.Kind.FILE, "", file, file.size(), parts));
         for (Member.Part part : parts) {
             for (long done = 0; done < part.length(); done += CHUNK) {
                 int length = (int) Math.min(CHUNK, part.length() - done);
@@ -100,17 +80,11 @@ public final class Packing {
     }
 
     private void begin(String path, Member.Kind kind, String target, Inode inode) throws IOException {
-        archive.begin(member(path, kind, target, inode, 0, List.of(), false));
+        archive.begin(member(path, kind, target, inode, 0, List.of()));
     }
 
     private static Member member(
-            String path,
-            Member.Kind kind,
-            String target,
-            Inode inode,
-            long size,
-            List<Member.Part> parts,
-            boolean isFilled) {
+            String path, Member.Kind kind, String target, Inode inode, long size, List<Member.Part> parts) {
         return new Member(
                 path,
                 kind,
@@ -119,7 +93,6 @@ public final class Packing {
                 new Owner(inode.uid(), inode.gid()),
                 inode.modified(),
                 size,
-                parts,
-                isFilled);
+                parts);
     }
 }

@@ -39,7 +39,6 @@ final class TarReader {
             "uid",
             "gid",
             "mtime",
-            "comment",
             SPARSE + "major",
             SPARSE + "name",
             SPARSE + "realsize",
@@ -143,16 +142,7 @@ final class TarReader {
             stored -= position - before;
         }
         check(name, parts, size, kind == Member.Kind.FILE ? stored : 0);
-        return new Member(
-                name,
-                kind,
-                target,
-                permissions,
-                owner,
-                modified,
-                size,
-                parts,
-                Member.FILLED.equals(extended.get("comment")));
+        return new Member(name, kind, target, permissions, owner, modified, size, parts);
     }
 
     private static void check(String name, List<Member.Part> parts, long size, long stored) throws BadArchive {

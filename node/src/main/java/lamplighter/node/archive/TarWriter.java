@@ -8,7 +8,7 @@ import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Writes a tar archive in the pax format. A file whose holes are left out gets GNU's older sparse header, which bsdtar and Python read too. A tar that
+/** Writes a tar archive in the pax format. A file with holes gets GNU's older sparse header, which bsdtar and Python read too. A tar that
  * knows no holes, as BusyBox's, stops at that header. With the newer one it would write a file of other bytes, and report success. */
 final class TarWriter {
     private static final int LONGEST_NAME = 100;
@@ -32,9 +32,6 @@ final class TarWriter {
         }
         if (member.modified() % SECOND != 0) {
             record(records, "mtime", BigDecimal.valueOf(member.modified(), 9).toPlainString());
-        }
-        if (member.isFilled()) {
-            record(records, "comment", Member.FILLED);
         }
         if (!records.isEmpty()) {
             seal(header("PaxHeader", 'x', records.length(), member));

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +30,6 @@ import lamplighter.volume.tree.Tree;
  */
 final class Unpacking {
     private static final int LONGEST_PATH = 4095;
-
-    /** The least that becomes a hole again. */
-    private static final byte[] ZEROS = new byte[4096];
 
     private final TarReader archive;
     private final List<String> folders;
@@ -146,21 +142,12 @@ final class Unpacking {
     }
 
     private void fill(RegularFile file, Member member) throws IOException, BadArchive, Refusal {
-        Refusal.when(
-                !member.isFilled()
-                        && member.storedBytes() > quota.bytes() - tree.usage().bytes(),
-                Errno.ENOSPC);
+        Refusal.when(member.storedBytes() > quota.bytes() - tree.usage().bytes(), Errno.ENOSPC);
         for (Member.Part part : member.parts()) {
             for (long done = 0; done < part.length(); done += buffer.length) {
                 int length = (int) Math.min(buffer.length, part.length() - done);
                 archive.read(buffer, length);
-                int piece = member.isFilled() ? ZEROS.length : length;
-                for (int at = 0; at < length; at += piece) {
-                    int size = Math.min(piece, length - at);
-                    if (!member.isFilled() || !Arrays.equals(buffer, at, at + size, ZEROS, 0, size)) {
-                        tree.data().write(file, part.offset() + done + at, ByteBuffer.wrap(buffer, at, size), false);
-                    }
-                }
+                tree.data().write(file, part.offset() + done, ByteBuffer.wrap(buffer, 0, length), false);
                 tree.flush(sink);
             }
         }

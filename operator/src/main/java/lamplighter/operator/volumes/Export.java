@@ -11,15 +11,13 @@ import lamplighter.operator.Session;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.state.app.AppVolume;
-import lamplighter.protocol.state.app.Definition;
 
 /**
  * An app's volume in local files, as it was at one moment after the export began.
  *
  * @param folders those that the app has now
- * @param quota in bytes
  */
-public record Export(VolumeCopy copy, List<String> folders, long quota) {
+public record Export(VolumeCopy copy, List<String> folders) {
     /** @param evenIfOlder whether to take a head that is older than the last that was recorded */
     public static CompletableFuture<Export> of(
             Context context, String name, ObjectFiles files, boolean evenIfOlder, Progress progress) {
@@ -28,10 +26,10 @@ public record Export(VolumeCopy copy, List<String> folders, long quota) {
                     context.sender().conditions(),
                     "app " + name,
                     AppDefinitions.tagOf(app.app().ref(), app.versions()));
-            Definition definition = app.versions().next();
+            List<String> folders = app.versions().next().folders();
             AppVolume recorded = app.versions().volume();
             if (recorded == null) {
-                return completedFuture(of(new Download.Absent(), files, definition));
+                return completedFuture(of(new Download.Absent(), files, folders));
             }
             var volume = new AppVolume(
                     recorded.id(), recorded.bucket(), evenIfOlder ? Math.min(1, recorded.mark()) : recorded.mark());
@@ -45,7 +43,7 @@ public record Export(VolumeCopy copy, List<String> folders, long quota) {
                                             Download.askingOwner(
                                                     context, app.app().ref(), volume))
                                     .run())
-                            .thenApply(result -> of(result, files, definition)));
+                            .thenApply(result -> of(result, files, folders)));
         });
     }
 
@@ -62,15 +60,14 @@ public record Export(VolumeCopy copy, List<String> folders, long quota) {
                                         _ -> CompletableFuture.failedFuture(
                                                 OperatorException.conflict("an app has taken the volume back")))
                                 .run())
-                        .thenApply(result -> of(result, files, Definition.NONE)));
+                        .thenApply(result -> of(result, files, List.of())));
     }
 
-    private static Export of(Download.Result result, ObjectFiles files, Definition definition) {
-        VolumeCopy copy = switch (result) {
-            case Download.Copied copied -> copied.copy();
-            case Download.Absent() -> new VolumeCopy(new byte[0], files);
+    private static Export of(Download.Result result, ObjectFiles files, List<String> folders) {
+        return switch (result) {
+            case Download.Copied copied -> new Export(copied.copy(), folders);
+            case Download.Absent() -> new Export(new VolumeCopy(new byte[0], files), folders);
             case Download.Lost(String reason) -> throw Heads.loss(reason);
         };
-        return new Export(copy, definition.folders(), definition.volumeBytes());
     }
 }
