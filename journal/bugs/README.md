@@ -8,19 +8,19 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | subject | open | limits | closed |
 |---|---|---|---|
 | [Tests and tools](#tests-and-tools) | 0 | 0 | 37 |
-| [Volumes](#volumes) | 4 | 2 | 44 |
+| [Volumes](#volumes) | 1 | 2 | 52 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
-| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 46 |
-| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 2 | 0 | 44 |
-| [Backups and damage](#backups-and-damage) | 2 | 5 | 103 |
-| [Images and containers](#images-and-containers) | 5 | 0 | 56 |
-| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 1 | 0 | 46 |
+| [Witnesses and outages](#witnesses-and-outages) | 9 | 1 | 48 |
+| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 1 | 0 | 46 |
+| [Backups and damage](#backups-and-damage) | 2 | 7 | 103 |
+| [Images and containers](#images-and-containers) | 4 | 0 | 61 |
+| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 0 | 0 | 46 |
 | [HTTP](#http) | 4 | 3 | 60 |
-| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 83 |
-| [Stores](#stores) | 3 | 3 | 21 |
-| [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 53 |
-| [Placement and starts](#placement-and-starts) | 9 | 0 | 64 |
-| [Leases and failover](#leases-and-failover) | 15 | 2 | 65 |
+| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 87 |
+| [Stores](#stores) | 1 | 3 | 24 |
+| [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 54 |
+| [Placement and starts](#placement-and-starts) | 8 | 0 | 66 |
+| [Leases and failover](#leases-and-failover) | 12 | 2 | 70 |
 
 ## Tests and tools
 
@@ -69,9 +69,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [A full volume that is closed can drop out of `status`](full-closed-volume-leaves-status.md)
-- [An app that keeps logging and sending over TCP outlasts its stop timeout](sender-over-tcp-outlasts-its-stop.md)
-- [A volume's opening that is only slow counts as a failed start](slow-opening-is-a-failed-start.md)
-- [A cache disk that stalls in a read hangs the keeper](stalled-read-hangs-the-keeper.md)
 
 **Limits**
 
@@ -80,8 +77,11 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 
 **Closed**
 
+- [X4: a late first head revived a volume that a paused sweep then deleted](X4-late-first-head-revives-a-swept-volume.md)
 - [The API set a `volume-bucket` that the doctor had not seen](api-sets-a-volume-bucket-unexamined.md)
+- [Commands took a volume that had gone back for a sound one](backup-misses-a-volume-that-went-back.md)
 - [A backup held one day's state with another's volume](backup-mixes-two-times.md)
+- [An app on its box's image started on an empty volume after a loss](box-image-app-starts-empty-after-a-loss.md)
 - [An app on its box's image got no volume](box-image-gets-no-volume.md)
 - [A box that cannot open volumes keeps their apps dark, and their visitors waiting (fixed)](box-without-its-volume-bucket-keeps-apps-dark.md)
 - [A database could never finish its recovery on a volume](busy-postgres-never-comes-back.md)
@@ -103,6 +103,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A box took volumes on a kernel that shows stale pages](kernel-shows-stale-pages.md)
 - [A forgotten save went unnoticed if its app had moved twice (fixed)](late-mark-is-missed-after-a-second-move.md)
 - [A lazy file lost writes that were synced](lazy-example-loses-synced-writes.md)
+- [One call on a very deep path killed the keeper](lazy-pattern-restarts-the-neighbours.md)
 - [A listing never ended while its entries were renamed](listing-never-ends.md)
 - [Stores into a mapping vanished beyond the quota](mapped-writes-past-the-quota-vanish.md)
 - [`cluster move` left volumes under a prefix of the old bucket](move-leaves-volumes-under-a-prefix.md)
@@ -113,13 +114,17 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An orphaned volume was hidden, and then deleted](orphan-is-hidden-and-then-deleted.md)
 - [An outage cut an acknowledged upload, to an app with a volume or after an upgrade](outage-cuts-an-acknowledged-upload-to-a-volume.md)
 - [A move dropped a volume's last save](outage-in-a-move-drops-the-last-save.md)
+- [A restore needed the volume bucket that had been lost](restore-needs-the-lost-volume-bucket.md)
 - [Over a slow link, a restore of volumes hardly advanced](restore-over-a-slow-link-never-ends.md)
+- [An app that kept logging and sending over TCP outlasted its stop timeout](sender-over-tcp-outlasts-its-stop.md)
 - [A keeper that was short of memory refused even small volumes](short-keeper-refuses-small-volumes.md)
 - [A lapse killed an app that waited for its volume](short-outage-kills-an-app-that-writes.md)
+- [A volume's opening that was only slow counted as a failed start](slow-opening-is-a-failed-start.md)
 - [A snapshot kills an app on a slow link (fixed)](snapshot-kills-an-app-on-a-slow-link.md)
 - [Files with holes overwrote each other in a volume's export](sparse-files-overwrite-each-other-in-an-export.md)
 - [A slow command put an empty volume in place of a lost one](stale-command-replaces-a-lost-volume.md)
 - [A stalled cache disk left an app dark](stalled-disk-strands-an-app.md)
+- [A cache disk that stalled in a read hung the keeper](stalled-read-hangs-the-keeper.md)
 - [`status` missed full and unsaveable volumes](status-misses-full-and-unsaveable-volumes.md)
 - [A stop lost stores into a volume's mapped file](stop-loses-mapped-pages.md)
 - [A volume grew past what its box would open again](volume-is-too-large-to-open-again.md)
@@ -185,7 +190,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K24: a dead member whose beat was deleted stays over 27 s after an outage (open)](K24-deleted-beat-after-an-outage.md)
 - [K25: with `ride-out=on`, a box that is lost with all its witnesses stays dark (no fix can exist)](K25-box-lost-with-its-witnesses.md)
 - [K33: two gaps in a ride-out (open)](K33-gaps-in-a-ride-out.md)
-- [K96: a box has no witnesses while it is upgraded in place (open)](K96-box-has-no-witnesses-in-an-upgrade.md)
 
 **Limits**
 
@@ -236,6 +240,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K61: a raise during a ride repeats a generation](K61-raise-during-a-ride-repeats-a-generation.md)
 - [K64: an outage during `cluster move` delays a seal](K64-outage-in-a-move-delays-a-seal.md)
 - [K73: with witnesses, a lost site overruns the throttle (fixed)](K73-witnessed-lost-site-overruns-the-throttle.md)
+- [K96: a box has no witnesses while it is upgraded in place (fixed in format 5)](K96-box-has-no-witnesses-in-an-upgrade.md)
+- [X9: the roster forgot a first heir that may still ride](X9-roster-forgets-a-riding-first-heir.md)
 - [X21: an edge's stall made every witnessed box beat, and a lost site sealed healthy ones](X21-stalled-edge-makes-every-box-beat.md)
 - [One slow handshake made the next short outage lapse a lease](one-slow-handshake-lapses-a-lease.md)
 - [An app that was resumed cannot wake in a ride (fixed)](resumed-app-cannot-wake-in-a-ride.md)
@@ -245,7 +251,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [An image that 0.7.0 unpacked goes to the first repository that asks](first-to-ask-gets-an-old-image.md)
-- [After an upgrade, `apps logs` loses a box's lines once it is idle (open)](idle-guard-takes-its-lines.md)
 
 **Closed**
 
@@ -287,6 +292,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N12: a converted bucket keeps deleted apps' state](N12-converted-bucket-keeps-old-state.md)
 - [N14, N19, N34: 600 boxes on one starved machine](N14-starved-fleets.md)
 - [N28: an upgrade in place can lose a signal](N28-upgrade-loses-a-signal.md)
+- [A hung job held up its app's changes, and its box's upgrade](hung-jobs-deploy-holds-its-app.md)
+- [After an upgrade, `apps logs` lost a box's lines once it was idle](idle-guard-takes-its-lines.md)
 - [Visitors waited a minute for a box of 0.7.0 that had no room](no-room.md)
 - [A box of 0.7.0 that started after a newer one made the machine a router](old-box-beside-a-new-one-makes-a-router.md)
 - [An image that 0.7.0 unpacked lost a nested folder that a link leads out](old-image-loses-a-linked-folder.md)
@@ -306,8 +313,10 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [G18 (N3): an heir serves a binding that went back](G18-heir-serves-a-binding-that-went-back.md)
 - [K1: a forgotten beat gets a serving box sealed](K1-forgotten-beat-seals-a-serving-box.md)
 - [K8: a restore that no running node notices](K8-unnoticed-restore.md)
+- [K65: an import after a restore makes empty apps](K65-import-after-a-restore-makes-empty-apps.md)
 - [N4: the store forgets a seal, and the box serves beside its heir](N4-forgotten-seal.md)
 - [N25: the loss of either bucket in a move needs a backup (open)](N25-bucket-lost-in-a-move.md)
+- [X3: a first heir's commits go with its forgotten claim](X3-first-heirs-commits-go-with-its-claim.md)
 
 **Closed**
 
@@ -397,8 +406,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K42: a lost page refuses new apps](K42-lost-page-refuses-new-apps.md)
 - [K44: a late create hides a lost binding](K44-late-create-hides-a-lost-binding.md)
 - [K60: `recover` drops the state of an app that was imported again](K60-recover-drops-an-app-imported-again.md)
-- [K65: an import after a restore makes empty apps](K65-import-after-a-restore-makes-empty-apps.md)
 - [X8: a restore into an emptied former bucket made a second fleet (fixed)](X8-emptied-former-bucket.md)
+- [X14: a lost list of objects stopped every restore, and a lost snapshot all collection](X14-lost-list-stops-a-restore.md)
 - [A backup kept a failed deploy's writes](backup-keeps-a-failed-deploys-writes.md)
 - [A forgotten app starts a second copy](forgotten-app-starts-a-second-copy.md)
 - [An imported id let a second copy be restored](imported-id-lets-a-second-copy-be-restored.md)
@@ -422,7 +431,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [R1: a container's sessions outlive an agent and a guard that stop together](R1-sessions-outlive-agent-and-guard.md)
 - [R2: containers meet each other's closed connections](R2-containers-meet-each-others-closed-connections.md)
 - [A second death while the registry is down leaves apps dark](second-death-without-a-registry.md)
-- [An image that was set was fetched only after the old run had stopped (narrowed)](set-image-is-fetched-after-the-stop.md)
 - [A 32-bit program cannot open a socket through `socketcall` (open)](socketcall-is-refused.md)
 
 **Closed**
@@ -466,8 +474,11 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K41: a container reaches its machine through a prefix that is local](K41-container-reaches-a-local-prefix.md)
 - [K47: no container starts if the box's cgroup in v1's freezer is private](K47-private-freezer-cgroup-stops-containers.md)
 - [N6: a daemon's late container runs after the box's unit has stopped](N6-late-container-after-the-unit-stops.md)
+- [X23: a split moved apps unprepared, and apps on `--app-image` had no standing heir](X23-apps-move-unprepared.md)
+- [Apps of one wordy image ran the guard out of heap](apps-of-a-wordy-image-kill-the-box.md)
 - [A dead mirror kept signed images from starting](dead-mirror-refuses-signed-images.md)
 - [A fetch outlived its app](fetch-outlives-its-app.md)
+- [A first image that was over the quota spoilt the mended one](first-image-over-the-quota-spoils-the-mended-one.md)
 - [An image could take the box's memory, or evict every unused image](image-takes-the-memory-or-the-inodes.md)
 - [A known digest opened a neighbour's private layer](known-digest-opens-a-private-layer.md)
 - [A link that came up after a container box made its machine a router](later-link-makes-the-machine-a-router.md)
@@ -479,16 +490,14 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [One container's unanswered lookups broke its neighbours' DNS](neighbours-lookups-break-dns.md)
 - [A container's program with the file capability NET_RAW could not start](program-marked-net-raw-cannot-start.md)
 - [A registry's renewed password was ignored for ten minutes](renewed-login-is-ignored.md)
+- [An app whose save is late moves to a box that lacks its image (fixed)](seed-770100710-late-save-hides-an-app-from-its-taker.md)
+- [An image that was set was fetched only after the old run had stopped](set-image-is-fetched-after-the-stop.md)
 - [A box that shuts down gave an app to a slow taker, though its standing heir had the image](shutdown-waits-for-a-slow-taker.md)
 - [The policy on signatures never saw an image's tag](signature-policy-never-sees-the-tag.md)
 - [One customer's slow registry stopped its neighbours' downloads](slow-registry-darkens-a-neighbour.md)
 - [A registry's redirect had a tag looked up without TLS](tag-is-looked-up-without-tls.md)
 
 ## Deploys, jobs and secrets
-
-**Open**
-
-- [A job's deploy holds its app until the job ends (open)](hung-jobs-deploy-holds-its-app.md)
 
 **Closed**
 
@@ -705,13 +714,17 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K43: many names that leave an app at once cut its other requests](K43-many-names-cut-an-apps-requests.md)
 - [K63: an app that is imported again runs before it is raised](K63-imported-app-runs-before-its-raise.md)
 - [K74: a large import held up other changes, even if it died](K74-dead-import-holds-up-changes.md)
+- [X22: a stopped edge cut exports and imports, and a killed import's objects stayed](X22-stopped-edge-cuts-an-import.md)
 - [`apps exec` for a rehearsal ran in the real fleet](exec-for-a-rehearsal-runs-in-the-real-fleet.md)
 - [A command of `apps exec` is killed for input that it left unread](exec-is-killed-for-input-that-it-left.md)
 - [`apps exec` loses a variable to a flag of its command](exec-loses-a-variable-to-its-commands-flag.md)
 - [`apps exec` of a missing program looks like a call that was cut off](exec-of-a-typo-looks-cut-off.md)
+- [One export of a deep folder ran the edge out of heap](export-of-a-deep-folder-kills-the-edge.md)
 - [An import failed for the loss that it cured (fixed)](import-fails-for-the-loss-that-it-cures.md)
 - [An import under a used request id was confirmed, and dropped](import-with-a-used-id-is-confirmed-and-dropped.md)
 - [The repeat of an interrupted import imported again](repeated-import-acts-twice.md)
+- [A seal that is deleted is waited out again (fixed)](seed-571000473-lost-seal-is-waited-out-again.md)
+- [`status` and the status page said what was not so](status-says-what-is-no-longer-so.md)
 - [Usage misses an import into a sleeping app (fixed)](usage-misses-an-import.md)
 
 ## Stores
@@ -719,8 +732,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [F62: on MinIO, a box that dies while writing the roster stalls every commit](F62-minio-lock-stalls-every-commit.md)
-- [An app waits for ever for an object that the store has archived](archived-object-is-awaited-for-ever.md)
-- [A save can hold a later store into a mapping without an earlier one](save-tears-unconfirmed-stores.md)
 
 **Limits**
 
@@ -750,6 +761,9 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K13: two fleets on one machine killed each other's apps](K13-two-fleets-kill-each-others-apps.md)
 - [K85: two `up` that start together may share a store](K85-two-local-fleets-share-a-store.md)
 - [N14: a store that had fallen behind was buried under handshakes](N14-slow-store-is-buried-under-handshakes.md)
+- [An app waited for ever for an object that the store had archived](archived-object-is-awaited-for-ever.md)
+- [A mirror that sent wrong bytes kept apps dark](mirror-with-wrong-bytes-darkens-an-app.md)
+- [A save could hold a later store into a mapping without an earlier one](save-tears-unconfirmed-stores.md)
 - [Seed 93108172: a store's old disk is served, because it has another cluster id (fixed)](seed-93108172-old-disk-has-another-id.md)
 
 ## Stopping and isolating apps
@@ -757,13 +771,13 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 **Open**
 
 - [N2: after a pause by cgroup v2's freezer, an app's daemon ran for an instant](N2-daemon-runs-for-an-instant-after-a-pause.md)
-- [A flush leaves a router behind, if both agent and guard were killed](flush-after-a-double-kill-leaves-a-router.md)
+- [A flush leaves a router behind, if both agent and guard were killed (narrowed)](flush-after-a-double-kill-leaves-a-router.md)
 - [A signal made `setpgid` fail (partly open)](signal-interrupts-setpgid.md)
 
 **Limits**
 
 - [G410: an app that keeps its handler gets a second SIGTERM (fixed for root; the rest is a limit)](G410-kept-handler-gets-a-second-sigterm.md)
-- [G412: a sidecar is stopped before its app is asked (narrowed)](G412-sidecar-stops-before-its-app.md)
+- [G412: a sidecar is stopped before its app is asked (fixed for a server; the rest is a limit)](G412-sidecar-stops-before-its-app.md)
 - [G627: a launcher that reads its app's output dies first (fixed, if the box may trace its apps)](G627-launcher-that-reads-its-app-dies-first.md)
 - [K6: a thawed machine's apps run for an instant](K6-thawed-machine-runs-for-an-instant.md)
 
@@ -817,6 +831,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K39: a pause by cgroup v1's freezer lets apps run for an instant](K39-v1-freezer-runs-apps-for-an-instant.md)
 - [K66: a new guard is given up while it warms up](K66-new-guard-is-given-up-as-it-warms-up.md)
 - [N18: `GuardIT` failed now and then, and an agent that had lost its guard could wait for ever](N18-guardit-fails-now-and-then.md)
+- [X19: the start of an app showed the proxy's password](X19-spawn-helper-shows-the-proxy.md)
 - [Nested processes with many open files stalled the guard](nested-processes-stall-the-guard.md)
 - [A process's name killed the guard](process-name-kills-the-box.md)
 - [A repair did not end a failing app's pause](restored-app-is-still-refused.md)
@@ -832,10 +847,9 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [G421: late in a planned move, a new quick path waits (open)](G421-new-quick-path-waits-in-a-move.md)
 - [K70, N17, N33: an innocent app is held back for good (partly open)](K70-innocent-app-is-held-back.md)
 - [K71, N22: an app of unknown size outgrows a full box (partly open)](K71-unmeasured-app-outgrows-a-full-box.md)
-- [N16: a slow harmful app is never held back (open)](N16-slow-harmful-app-is-never-held-back.md)
+- [N16: a slow harmful app is never held back (narrowed)](N16-slow-harmful-app-is-never-held-back.md)
 - [N27: after a lost site, apps that would just fit are refused (open)](N27-apps-that-would-just-fit-are-refused.md)
 - [A box whose agent is the bottleneck refuses late (open)](overloaded-agent-refuses-late.md)
-- [A warden that slept doubts a dead box's beat after a move (open)](seed-92003490-sleeper-doubts-a-beat-after-a-move.md)
 
 **Closed**
 
@@ -903,6 +917,8 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [The logs hide a gap after a change of pool](logs-hide-a-gap-after-a-change-of-pool.md)
 - [A moved app's start starved among busy apps (fixed)](moved-app-starves-among-busy-ones.md)
 - [A pending move cost an orphan its early run](pending-move-costs-the-early-run.md)
+- [A warden that slept doubts a dead box's beat after a move (fixed)](seed-92003490-sleeper-doubts-a-beat-after-a-move.md)
+- [A nearly full fleet keeps moving its apps (open)](seed-880200082-full-fleet-keeps-moving-apps.md)
 
 ## Leases and failover
 
@@ -919,9 +935,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [X6: a mistyped `--app` makes a new app](X6-mistyped-app-is-made.md)
 - [X10 and X11: orphans are slow to come back on full boxes (open)](X11-orphans-are-slow-on-full-boxes.md)
 - [X20: a fleet takes 17 to 26 s to serve after a power cut (open)](X20-power-cut-is-slow.md)
-- [A write lease on a mapped file kills the app](file-lease-kills-a-mapped-app.md)
-- [Heirs that die in turn on a long lease miss the 60 s (narrowed)](heirs-die-in-turn-on-a-long-lease.md)
-- [Some losses of unsaved writes go unreported](loss-of-writes-goes-unreported.md)
 - [An app that has only just started does not start early (partly open)](young-run-does-not-start-early.md)
 
 **Limits**
@@ -984,14 +997,19 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K59: a read that was sent again is called refused](K59-resent-read-is-called-refused.md)
 - [K62: a stand-in keeps a slot whose apps it may not run](K62-stand-in-keeps-a-slot-dark.md)
 - [K80: a box bills for time without its lease](K80-box-bills-without-its-lease.md)
+- [A box exited as it started, while another cleared up after a dead one](box-exits-as-another-clears-up.md)
 - [The busiest box inherited the second busiest app](busiest-box-inherits-a-busy-app.md)
 - [The busiest orphan waited behind quiet ones](busiest-orphan-misses-its-early-run.md)
 - [A box that is cut off keeps its apps' database locks](cut-off-box-keeps-its-database-locks.md)
 - [A dead link takes working connections with it](dead-link-takes-working-connections.md)
+- [A write lease on a mapped file killed the app](file-lease-kills-a-mapped-app.md)
 - [An heir was called slow for its orphans, and their starts were thrown away](heir-is-called-slow.md)
+- [Heirs that die in turn on a long lease miss the 60 s (fixed)](heirs-die-in-turn-on-a-long-lease.md)
 - [Three chance deaths in a small fleet left an innocent app dark](innocent-app-waits-or-is-held-back.md)
+- [Some losses of unsaved writes went unreported](loss-of-writes-goes-unreported.md)
 - [A box that one hot app had saturated was never relieved](saturated-box-is-never-relieved.md)
 - [A throttled warden sealed a dead box 2 s late (fixed, where an edge finds the box silent)](seal-is-late-in-a-storm-of-saves.md)
+- [An agent crashes if it must stop while an app waits to leave its slot (fixed)](seed-770100962-kill-meets-a-leaving-app.md)
 - [Writes that were seen vanished with their new folder](seen-writes-in-a-new-folder-vanish.md)
 - [A slow app's backlog took far longer than ten seconds](slow-backlog.md)
 - [One refusal kept an app's line narrow for good](stuck-room.md)
