@@ -102,6 +102,10 @@ In the last two runs of `small+peak` the drill could not send 29,643 and 57,559 
 **`deaths-short` gave no report in three tries** at 9a4b6a11, on one such VM. With seed 224330878 it was cut off after 870 s, and a box had exited because its guard stopped answering, as in X12.
 The next two failed while they filled the databases. They followed the run that was cut off, and nobody checked what it had left behind. 0.7.0 was not run there, so a regression is not ruled out.
 
+A later comparison gave no figure either. The scenario was cut to ten deaths and volumes of 64 MiB, and f44ca786 and 77712905 took turns on one idle 32-core VM, twice each.
+All four runs were cut off after 640 s, before their reports. So 0.7.0 does not fit that time either, and the drill needs a machine that it can keep for longer.
+In both runs of 77712905 [a box exited as it started](bugs/box-exits-as-another-clears-up.md), which has been mended since.
+
 ## What stands in the way
 
 | target | measured | what stands in the way |
