@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.transport.http.Observer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Thousands of pieces in one read cost the relay a few writes, and not thousands. */
 class TinyPiecesTest {
@@ -43,6 +45,25 @@ class TinyPiecesTest {
 
             app.send("\na\n1\nb\n1000\n" + "c".repeat(0x1000) + "\n1\nd\n0\n\n");
             assertThat(client.body(head)).isEqualTo("ab" + "c".repeat(0x1000) + "d");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAppThatClosesAtOnceLosesNoneAndACutReplyStaysCut(boolean isWhole) throws IOException {
+        try (var client = chain.client().send(GET)) {
+            try (var app = chain.accept()) {
+                app.read();
+                app.send(CHUNKED + BYTE_BY_BYTE.repeat(20) + (isWhole ? "0\n\n" : ""));
+            }
+            client.head();
+            var body = new StringBuilder();
+            while (body.length() < 20 * TEXT.length()) {
+                body.append(client.chunk());
+            }
+
+            assertThat(body.toString()).isEqualTo(TEXT.repeat(20));
+            assertThat(isWhole ? client.chunk() : client.rest()).isEmpty();
         }
     }
 

@@ -133,6 +133,10 @@ final class Attempt {
         return exchange.app();
     }
 
+    boolean awaitsTurn() {
+        return exchange.awaitsTurn();
+    }
+
     BandwidthScheduler bandwidth() {
         return loop.bandwidth();
     }

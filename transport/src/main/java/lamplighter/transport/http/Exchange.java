@@ -483,6 +483,10 @@ public final class Exchange {
         pace.moved(app, cost);
     }
 
+    boolean awaitsTurn() {
+        return pace.awaitsTurn();
+    }
+
     /** Back-pressure: each side is read only while the other can take more. */
     void updateFlow() {
         if (open) {

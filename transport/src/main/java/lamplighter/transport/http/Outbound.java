@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
@@ -44,6 +45,7 @@ final class Outbound extends Connection {
     private @Nullable Future<?> nextLook;
     private @Nullable UnwantedReply unwanted;
     private @Nullable Pace discarding;
+    private @Nullable LastBytes lastBytes;
     private String app = "";
     private long idleSince;
     private long pausedAt;
@@ -95,6 +97,7 @@ final class Outbound extends Connection {
             pausedAt = now;
             setReading(!paused);
         }
+        resumeLastBytes();
     }
 
     /** From here on, bytes pass as they are. The decoder knows that from the 101. */
@@ -179,7 +182,7 @@ final class Outbound extends Connection {
         }
         attempt = null;
         lingering = true;
-        setReading(true);
+        discardInTurn();
         flush();
         var _ = channel.closeFuture().addListener(_ -> {
             if (nextLook != null) {
@@ -189,7 +192,18 @@ final class Outbound extends Connection {
     }
 
     private void discardInTurn() {
-        setReading(discarding == null || !discarding.awaitsTurn());
+        setReading(!awaitsTurn());
+        resumeLastBytes();
+    }
+
+    private boolean awaitsTurn() {
+        return attempt != null ? attempt.awaitsTurn() : discarding != null && discarding.awaitsTurn();
+    }
+
+    private void resumeLastBytes() {
+        if (lastBytes != null) {
+            lastBytes.resume();
+        }
     }
 
     /** Tells the peer that no more will come, behind all that has been written. */
@@ -229,11 +243,24 @@ final class Outbound extends Connection {
         isClosed = true;
         attempt = null;
         unwanted = null;
+        if (lastBytes != null) {
+            lastBytes.drop();
+        }
         Sockets.closeNow(channel);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object piece) {
+        boolean isTiny = piece instanceof SmallChunks || (piece instanceof HttpResponse head && Reply.isInterim(head));
+        take(piece);
+        // Other bytes cost too little to be worth holding back, and a box sends no tiny pieces.
+        if (isTiny && lastBytes == null && awaitsTurn() && !upstream.isBox() && channel.isOpen()) {
+            lastBytes = new LastBytes(channel, this::awaitsTurn);
+            channel.pipeline().addFirst(lastBytes);
+        }
+    }
+
+    private void take(Object piece) {
         if (attempt != null) {
             attempt.received(piece);
         } else if (isClosed) {

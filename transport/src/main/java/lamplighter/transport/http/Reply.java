@@ -258,7 +258,7 @@ final class Reply {
                 head.protocolVersion(), head.status(), last.content(), head.headers(), last.trailingHeaders());
     }
 
-    private static boolean isInterim(HttpResponse head) {
+    static boolean isInterim(HttpResponse head) {
         return head.status().code() < 200 && head.status().code() != SWITCHING_PROTOCOLS.code();
     }
 
