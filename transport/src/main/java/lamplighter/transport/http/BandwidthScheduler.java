@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * one app delay a neighbour no more than a few would, and an app that is alone still gets everything.
  */
 final class BandwidthScheduler {
-    private static final int QUANTUM_BYTES = 512 * 1024;
+    static final int QUANTUM_BYTES = 512 * 1024;
     /** A transfer reports in steps of this size. Smaller ones never do: they are bounded by their number. */
     static final int STEP_BYTES = 64 * 1024;
 

@@ -179,6 +179,8 @@ final class Outbound extends Connection {
         if (attempt != null) {
             app = attempt.app();
             discarding = new Pace(attempt.bandwidth(), this::discardInTurn);
+            // Or visitors who leave together would give each of their transfers a turn at once.
+            discarding.moved(app, attempt.awaitsTurn() ? BandwidthScheduler.QUANTUM_BYTES : 0);
         }
         attempt = null;
         lingering = true;
