@@ -3,9 +3,11 @@ package lamplighter.transport;
 import static lamplighter.transport.RelayTest.GET;
 import static lamplighter.transport.RelayTest.OK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import lamplighter.transport.http.Observer;
 import org.junit.jupiter.api.AutoClose;
@@ -56,14 +58,12 @@ class TinyPiecesTest {
                 app.read();
                 app.send(CHUNKED + BYTE_BY_BYTE.repeat(20) + (isWhole ? "0\n\n" : ""));
             }
-            client.head();
-            var body = new StringBuilder();
-            while (body.length() < 20 * TEXT.length()) {
-                body.append(client.chunk());
-            }
 
-            assertThat(body.toString()).isEqualTo(TEXT.repeat(20));
-            assertThat(isWhole ? client.chunk() : client.rest()).isEmpty();
+            if (isWhole) {
+                assertThat(client.read().body()).isEqualTo(TEXT.repeat(20));
+            } else {
+                assertThatIOException().isThrownBy(client::read).isNotInstanceOf(SocketTimeoutException.class);
+            }
         }
     }
 

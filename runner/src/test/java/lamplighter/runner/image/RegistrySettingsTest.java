@@ -9,8 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import lamplighter.runner.registry.Registries;
+import lamplighter.runner.registry.SettingsFiles;
+import lamplighter.runner.tools.Tool;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,10 +203,19 @@ class RegistrySettingsTest {
         var end = new CountDownLatch(1);
         other.handler = _ -> end.await();
 
-        fetcher.lookUp(registry.ref("shop", "app"));
-        obtain(fetcher, registry.ref("shop", "app"), WANTED);
+        var known = new Registries(new SettingsFiles(shop.dir.resolve("etc"), Map.of("HOME", shop.dir.toString())));
+        String name = registry.host() + "/shop";
+        var tool = new Tool(List.of());
+        Duration patience = Duration.ofMinutes(1);
+        Path manifest = shop.dir.resolve("manifest");
+        Path again = shop.dir.resolve("again");
 
-        assertThat(other.requests).hasSizeLessThan(2);
+        known.open(name, tool, shop.dir, patience).manifest("app", manifest, Tool.Watch.NONE);
+        String digest = Layouts.digestOf(new ImageRef.Layout(shop.layout, "app"));
+        known.open(name, tool, shop.dir, patience).blob(digest, Files.size(manifest), again, Tool.Watch.NONE);
+
+        assertThat(again).hasSameBinaryContentAs(manifest);
+        assertThat(other.requestsFor("/blobs/")).isEmpty();
         end.countDown();
     }
 
