@@ -97,16 +97,20 @@ public final class StoredVolumes {
                                 VolumeId.isHeadKey(entry.key()) ? entry.modified() : null)));
     }
 
+    /** Of one app's volumes, the one that was written last. */
+    public static Optional<Listed> latest(List<Listed> volumes) {
+        return volumes.reversed().stream()
+                .filter(one -> one.savedAt() != null)
+                .max(Comparator.comparingLong(
+                        one -> requireNonNull(one.savedAt()).epochMillis()));
+    }
+
     /**
      * Of one app's volumes, makes the one that was written last safe from every sweep. It passes over those that hold nothing, or that a
      * sweep has buried. The app must be in the catalog already, or the fleet halted.
      */
     public static CompletableFuture<Optional<AppVolume>> takeBackLatest(Context context, List<Listed> volumes) {
-        Listed latest = volumes.reversed().stream()
-                .filter(one -> one.savedAt() != null)
-                .max(Comparator.comparingLong(
-                        one -> requireNonNull(one.savedAt()).epochMillis()))
-                .orElse(null);
+        Listed latest = latest(volumes).orElse(null);
         return latest == null
                 ? completedFuture(Optional.empty())
                 : Tombstone.forestall(VolumeStore.of(context, latest.volume()))

@@ -117,7 +117,7 @@ public final class RestoreCommand extends RecoveringCommand {
         result.skipped().forEach(json.putArray("skipped_hostnames")::add);
         report(
                 json,
-                "Restored %s as it was at %s, with %s.%s%s"
+                "Restored %s as it was at %s, with %s.%s%s%s"
                         .formatted(
                                 result.app(),
                                 result.at(),
@@ -125,6 +125,10 @@ public final class RestoreCommand extends RecoveringCommand {
                                 result.undo() == null
                                         ? ""
                                         : " The snapshot " + result.undo() + " has the volume from before.",
+                                result.earlierUndo() == null
+                                        ? ""
+                                        : " The app had been restored already, and " + result.earlierUndo()
+                                                + " has the volume from before that.",
                                 result.skipped().isEmpty()
                                         ? ""
                                         : " These are now another app's, and stay so: " + Words.some(result.skipped())

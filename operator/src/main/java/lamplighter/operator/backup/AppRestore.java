@@ -33,7 +33,6 @@ import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppRef;
 import lamplighter.protocol.state.app.AppVolume;
-import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.binding.DefinitionEdit;
 import lamplighter.protocol.state.binding.Order;
 import lamplighter.protocol.state.binding.SavedState;
@@ -59,7 +58,8 @@ import org.jspecify.annotations.Nullable;
 public final class AppRestore {
     /**
      * @param app its name now
-     * @param undo the snapshot of the volume that it had
+     * @param undo the snapshot of the volume that it had before this restore's first try
+     * @param earlierUndo the same for the restore before this one, which may have been a try that got as far as to let the app run
      * @param skipped the hostnames that are now another app's
      */
     public record Result(
@@ -67,10 +67,8 @@ public final class AppRestore {
             String app,
             List<String> hostnames,
             List<String> skipped,
-            @Nullable String undo) {}
-
-    /** Begins a restore's entry in the app's log. */
-    private static final String REQUEST = "restore-";
+            @Nullable String undo,
+            @Nullable String earlierUndo) {}
 
     /** How often it uploads, if imports keep overtaking it. */
     private static final int MOST_UPLOADS = 3;
@@ -85,8 +83,8 @@ public final class AppRestore {
 
     private final Map<String, AppRow> apps = new HashMap<>();
     private final Progress progress;
-    private boolean hadVolume;
     private @Nullable String undo;
+    private @Nullable String earlierUndo;
 
     /** Reads and checks all that the backup has of the app. */
     public AppRestore(Archive archive, String name, Progress progress) {
@@ -143,14 +141,6 @@ public final class AppRestore {
                                         .thenCompose(_ -> addHostnames(session, changes, row.ref())))));
     }
 
-    /** Whether a restore has stopped the app between the two. */
-    static boolean cameBetween(Versions earlier, Versions later) {
-        return (earlier.mayRun() && later.isAwaited())
-                || later.log().stream()
-                        .anyMatch(end -> end.request().startsWith(REQUEST)
-                                && !earlier.log().contains(end));
-    }
-
     /** A copy of another fleet's app would have its id and its secrets, and run beside it. That this cluster knows the id proves nothing, since an import gives ids. */
     private CompletableFuture<?> check(Session session, boolean sourceIsGone) {
         return session.roster().thenAccept(roster -> {
@@ -174,10 +164,15 @@ public final class AppRestore {
     private CompletableFuture<?> restore(AppAtHand app, HostChanges changes, AppRef ref) {
         Context context = app.session().context();
         return app.read()
-                .thenCompose(found -> found.row().defined()
-                        ? completedFuture(true)
-                        : changes.registryOf(ref.name()).markDefined(ref, null))
-                .thenCompose(_ -> stopAndReplaceVolume(app, MOST_UPLOADS))
+                .thenCompose(found -> found.state()
+                        .versions()
+                        .lastRestore()
+                        .filter(_ -> found.state().versions().mayRun())
+                        .map(last -> new UndoSnapshots(app, last)
+                                .fromBefore()
+                                .thenAccept(id -> earlierUndo = id.orElse(null)))
+                        .orElseGet(Futures::done))
+                .thenCompose(_ -> stopAndReplaceVolume(app, changes, MOST_UPLOADS))
                 .thenCompose(_ -> ClassMove.steer(
                         context, changes, ref, state.versions().current().constraint()))
                 .thenCompose(_ -> giveState(app, ref))
@@ -185,19 +180,22 @@ public final class AppRestore {
     }
 
     /** An import or a snapshot's restore voids an upload that is under way. By then the app is stopped, so this does not give up at once. */
-    private CompletableFuture<Void> stopAndReplaceVolume(AppAtHand app, int uploadsLeft) {
-        return stageVolume(app)
-                .thenCompose(staged -> stop(app)
-                        .thenCompose(_ -> staged.isEmpty()
+    private CompletableFuture<Void> stopAndReplaceVolume(AppAtHand app, HostChanges changes, int uploadsLeft) {
+        return stageVolume(app, changes)
+                .thenCompose(staged -> stop(app, changes)
+                        .thenCompose(snapshots -> staged.isEmpty()
                                 ? Futures.done()
-                                : staged.get()
-                                        .finish()
-                                        .thenAccept(id -> undo = hadVolume ? id.orElse(null) : null)
+                                : snapshots
+                                        .next()
+                                        .thenCompose(id ->
+                                                staged.get().withSnapshot(id).finish())
+                                        .thenCompose(_ -> snapshots.fromBefore())
+                                        .thenAccept(id -> undo = id.orElse(null))
                                         .exceptionallyCompose(failure -> {
                                             if (!OperatorException.is(OperatorException.Kind.CONFLICT, failure)) {
                                                 return CompletableFuture.failedFuture(failure);
                                             } else if (uploadsLeft > 1) {
-                                                return stopAndReplaceVolume(app, uploadsLeft - 1);
+                                                return stopAndReplaceVolume(app, changes, uploadsLeft - 1);
                                             }
                                             throw OperatorException.conflict(
                                                     "the app stays stopped until this is repeated: "
@@ -207,7 +205,7 @@ public final class AppRestore {
     }
 
     /** An app whose record of its volume was lost gets that volume back first, so that the snapshot keeps what it holds. */
-    private CompletableFuture<Optional<Replacing>> stageVolume(AppAtHand app) {
+    private CompletableFuture<Optional<Replacing>> stageVolume(AppAtHand app, HostChanges changes) {
         Optional<VolumeCopy> copy = backup.volume(saved.id());
         // An app that had folders, and had yet to run, had no files.
         Optional<VolumeCopy> wanted = copy.or(() -> Optional.of(backup.emptyVolume(saved.id()))
@@ -218,14 +216,13 @@ public final class AppRestore {
                                 ? completedFuture(Optional.<AppVolume>empty())
                                 : StoredVolumes.takeBackLatest(context, found.roster(), saved.id()))
                         .thenCompose(stored -> {
-                            hadVolume = found.volume() != null || stored.isPresent();
                             if (copy.isEmpty() && stored.isEmpty() && (wanted.isEmpty() || found.volume() == null)) {
                                 return completedFuture(Optional.empty());
                             }
                             return (found.state().versions().mayRun()
                                                     && !found.row().isBeingCreated()
                                             ? Futures.done()
-                                            : stop(app))
+                                            : stop(app, changes))
                                     .thenCompose(_ -> app.volumeOr(found, stored.orElseGet(() -> app.newVolume(found))))
                                     .thenCompose(volume -> wanted.isEmpty()
                                             ? completedFuture(Optional.empty())
@@ -242,17 +239,29 @@ public final class AppRestore {
                         }));
     }
 
-    private static CompletableFuture<Void> stop(AppAtHand app) {
+    /** The catalog learns that the app has a record only once it has one, since a record that is missing would then count as lost. */
+    private static CompletableFuture<UndoSnapshots> stop(AppAtHand app, HostChanges changes) {
+        String name = app.session().context().uniqueId().substring(0, 12);
         return app.amend((ref, now) -> Optional.of(new DefinitionEdit.Replace(
-                ref,
-                now.versions()
-                        .stoppedForRestore(app.session().rosters().roster().format()))));
+                        ref,
+                        now.versions()
+                                .stoppedForRestore(
+                                        app.session().rosters().roster().format(), name))))
+                .thenCompose(_ -> app.read())
+                .thenCompose(found -> {
+                    AppRef ref = found.row().ref();
+                    requireStopped(found.state(), ref);
+                    return (found.row().defined()
+                                    ? completedFuture(true)
+                                    : changes.registryOf(ref.name()).markDefined(ref, null))
+                            .thenApply(_ -> new UndoSnapshots(
+                                    app, found.state().versions().lastRestore().orElse(name)));
+                });
     }
 
     /** The last run's commit may land after the adoption, so the definition is written only beside the very state that was given. */
     private CompletableFuture<Void> giveState(AppAtHand app, AppRef ref) {
         boolean[] isWhole = {false};
-        String request = REQUEST + app.session().context().uniqueId();
         return Futures.until(
                 app.session().context(),
                 Session.POLL,
@@ -269,7 +278,7 @@ public final class AppRestore {
                             return Optional.<DefinitionEdit>of(new DefinitionEdit.Replace(
                                             ref,
                                             FreshTags.give(
-                                                    now.versions().restoredTo(state.versions(), request),
+                                                    now.versions().restoredTo(state.versions()),
                                                     Format.V4,
                                                     app.session())))
                                     .filter(_ -> isWhole[0]);
@@ -299,7 +308,7 @@ public final class AppRestore {
             return (free.isEmpty()
                             ? Futures.done()
                             : changes.add(assignments, Permits.forOneApp(false, true, false), progress))
-                    .thenApply(_ -> new Result(backup.fleet().at(), app.name(), free, skipped, undo));
+                    .thenApply(_ -> new Result(backup.fleet().at(), app.name(), free, skipped, undo, earlierUndo));
         });
     }
 

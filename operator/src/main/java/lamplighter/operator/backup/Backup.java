@@ -3,7 +3,6 @@ package lamplighter.operator.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -170,8 +169,8 @@ public final class Backup {
                                                     contents.binding(),
                                                     contents.stateOf(app.id()))
                                             .thenAccept(now -> {
-                                                if (AppRestore.cameBetween(
-                                                        requireNonNull(volumes.noted(app.id())), now.versions())) {
+                                                if (now.versions()
+                                                        .wasRestoredSince(requireNonNull(volumes.noted(app.id())))) {
                                                     throw OperatorException.unavailable(
                                                             "app %s was restored meanwhile; make a new backup"
                                                                     .formatted(app.name()));
@@ -252,10 +251,7 @@ public final class Backup {
                                 session.context(),
                                 session.rosters().roster().settings().volumeBuckets(),
                                 AppVolume.idPrefix(app.id()))
-                        .thenApply(found -> state.with(Versions.NONE.withVolume(found.stream()
-                                .filter(one -> one.savedAt() != null)
-                                .max(Comparator.comparingLong(
-                                        one -> requireNonNull(one.savedAt()).epochMillis()))
+                        .thenApply(found -> state.with(Versions.NONE.withVolume(StoredVolumes.latest(found)
                                 .map(StoredVolumes.Listed::volume)
                                 .orElse(null))));
     }

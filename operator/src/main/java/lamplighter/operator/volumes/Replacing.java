@@ -64,6 +64,11 @@ public final class Replacing {
                 "that request id was used for another archive, so nothing was changed; give each change its own");
     }
 
+    /** The same, with that id for the snapshot of the version that is replaced. */
+    public Replacing withSnapshot(String id) {
+        return new Replacing(app, present, target, new VolumeEdit(id, null, edit.staged()));
+    }
+
     boolean replacesLostVolume() {
         return !target.equals(present);
     }

@@ -56,11 +56,17 @@ abstract class WithVolumes {
     static final String SHOP = "a0.example";
     static final String BLOG = "a1.example";
 
-    final TestCluster cluster = new TestCluster(1, 2);
-    final TestWorld world = cluster.world;
+    final TestCluster cluster;
+    final TestWorld world;
     final ArchiveInMemory archive = new ArchiveInMemory(new TreeMap<>());
 
     WithVolumes() {
+        this(new TestCluster(1, 2));
+    }
+
+    WithVolumes(TestCluster cluster) {
+        this.cluster = cluster;
+        world = cluster.world;
         cluster.keepsVolumes = true;
         cluster.add(TestCluster.numbered("a", 2));
         cluster.startBoxes("a", "b");
@@ -304,6 +310,22 @@ abstract class WithVolumes {
 
     AppRestore.Result restoreApp(String app) {
         return world.await(restoringApp(cluster.context, app, app));
+    }
+
+    /** Starts a restore of the app on a machine that loses power once it has written a volume's head that often. */
+    void interruptRestoreOf(String app, int writes) {
+        TestWorld.Machine machine = world.machine("interrupted");
+        world.takeCalls();
+        var _ = restoringApp(machine.context(), app, app);
+        long[] seen = {0};
+        world.runUntil(() -> (seen[0] += world.takeCalls().stream()
+                        .filter(call -> call.machine().equals("interrupted")
+                                && call.kind().equals("put"))
+                        .filter(call -> call.key().startsWith(AppVolume.KEYS) && VolumeId.isHeadKey(call.key()))
+                        .count())
+                >= writes);
+        machine.kill();
+        world.runFor(ofSeconds(5));
     }
 
     /** And accepts the loss. */

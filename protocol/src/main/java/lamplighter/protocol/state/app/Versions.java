@@ -62,6 +62,9 @@ public record Versions(
     public static final Versions LOST = blank(Status.LOST);
     public static final Versions AWAITED = blank(Status.AWAITED);
 
+    /** Begins a restore's entry in the log. */
+    private static final String RESTORE = "restore-";
+
     private static final int LOGGED = 8;
     private static final int LONGEST_CAUSE = 500;
 
@@ -141,9 +144,26 @@ public record Versions(
         return status == Status.AWAITED || status == Status.RESTORING;
     }
 
-    /** Before format 5 that is known only of an app with a definition, since nothing but a restore makes such an app wait. */
+    /** A restore by 0.7.0 left no name in the log, but nothing else makes an app with a definition wait. */
     public boolean isBeingRestored() {
-        return status == Status.RESTORING || (status == Status.AWAITED && current.version() > 0);
+        return status == Status.RESTORING
+                || (status == Status.AWAITED
+                        && (current.version() > 0 || lastRestore().isPresent()));
+    }
+
+    /** The name of the restore that has stopped the app, or else of the last one to have ended, while the log has that. */
+    public Optional<String> lastRestore() {
+        return log.stream()
+                .map(Outcome::request)
+                .filter(request -> request.startsWith(RESTORE))
+                .findFirst()
+                .map(request -> request.substring(RESTORE.length()));
+    }
+
+    /** Whether a restore has stopped the app since it had those versions. */
+    public boolean wasRestoredSince(Versions before) {
+        return (before.mayRun() && isAwaited())
+                || log.stream().anyMatch(end -> end.request().startsWith(RESTORE) && !before.log.contains(end));
     }
 
     /** What the app's next run is of, unless that is a deploy's trial. */
@@ -234,7 +254,12 @@ public record Versions(
 
     /** Whether the log may have dropped the outcome of that version. */
     public boolean mayHaveForgotten(long version) {
-        return !log.isEmpty() && lastLogged(LOGGED).getFirst().version() > version;
+        return lastLogged(LOGGED).stream()
+                        .mapToLong(Outcome::version)
+                        .filter(logged -> logged > 0)
+                        .findFirst()
+                        .orElse(0)
+                > version;
     }
 
     /** Whether to set that would change nothing. To set a version that has failed is to ask for another try. */
@@ -409,15 +434,21 @@ public record Versions(
                 scheduledAt);
     }
 
-    /** The same, for an app that must not run until a restore has finished with it. */
-    public Versions stoppedForRestore(int format) {
-        Versions ended = endDeploy(Ending.INTERRUPTED, "the app was restored");
+    /**
+     * The same, for an app that must not run until a restore has finished with it. The log's first entry names the restore. It has version
+     * 0, since it is no change, and a repeat of the restore keeps it.
+     */
+    public Versions stoppedForRestore(int format, String name) {
+        var logged = new ArrayList<>(endDeploy(Ending.INTERRUPTED, "the app was restored").log);
+        if (logged.stream().noneMatch(end -> end.version() == 0 && end.request().startsWith(RESTORE))) {
+            logged.addFirst(new Outcome(RESTORE + name, 0, Ending.APPLIED, null, null));
+        }
         return new Versions(
                 format >= Format.V5 ? Status.RESTORING : Status.AWAITED,
                 current,
                 earlier,
                 null,
-                ended.log,
+                List.copyOf(logged),
                 changed,
                 failure,
                 history,
@@ -431,7 +462,7 @@ public record Versions(
      * A backup's versions, in place of these. Its current one gets a number above all others, since a box runs the highest that it has been
      * told of. It neither suspends nor resumes an app that exists.
      */
-    public Versions restoredTo(Versions backup, String request) {
+    public Versions restoredTo(Versions backup) {
         long number = Math.max(lastAsked(), backup.lastAsked()) + 1;
         Definition restored = backup.current.with(number, Map.of());
         return new Versions(
@@ -439,7 +470,7 @@ public record Versions(
                 restored,
                 backup.earlier,
                 null,
-                List.of(new Outcome(request, number, Ending.APPLIED, null, null)),
+                List.of(new Outcome(RESTORE + lastRestore().orElse(""), number, Ending.APPLIED, null, null)),
                 requireNonNullElse(changed, KeyChanges.NONE).with(current, restored),
                 backup.failure,
                 backup.history,
