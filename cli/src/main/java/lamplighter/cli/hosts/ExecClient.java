@@ -2,6 +2,7 @@ package lamplighter.cli.hosts;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,6 +20,7 @@ final class ExecClient implements WebSocket.Listener {
     /** The box pings every second, but its pings wait as its output does, through a lapse or a slow save. */
     private static final int SILENT_SECONDS = 60;
 
+    private static final int PROBE_SECONDS = 3;
     private static final int PIECE_BYTES = 64 << 10;
     private static final String CUT =
             "the call was cut off: the app was stopped or moved, or its box or the edge was lost";
@@ -44,7 +46,7 @@ final class ExecClient implements WebSocket.Listener {
         Thread.ofPlatform().daemon().name("input").start(() -> feed(start, in, socket));
         try {
             while (true) {
-                switch (news.poll(SILENT_SECONDS, SECONDS)) {
+                switch (next(socket)) {
                     case null -> {
                         return ExecMessages.End.failed("its box has been silent for " + SILENT_SECONDS + " s");
                     }
@@ -61,6 +63,22 @@ final class ExecClient implements WebSocket.Listener {
         } finally {
             socket.abort();
         }
+    }
+
+    /** Null after a long silence. The JDK's client misses an end that comes while no piece is asked for, and only a write shows it then. */
+    private @Nullable News next(WebSocket socket) throws InterruptedException {
+        for (int waited = 0; waited < SILENT_SECONDS; waited += PROBE_SECONDS) {
+            News next = news.poll(PROBE_SECONDS, SECONDS);
+            if (next != null) {
+                return next;
+            }
+            var _ = socket.sendPing(ByteBuffer.allocate(0)).whenComplete((_, failure) -> {
+                if (failure != null && Throwables.getRootCause(failure) instanceof IOException) {
+                    fail(CUT);
+                }
+            });
+        }
+        return null;
     }
 
     /** An input that fails must not look as if it had ended. */

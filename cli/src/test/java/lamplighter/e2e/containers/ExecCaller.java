@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
@@ -31,6 +33,7 @@ final class ExecCaller implements WebSocket.Listener, AutoCloseable {
     private final CompletableFuture<String> end = new CompletableFuture<>();
     private final CompletableFuture<WebSocket> socket;
     private boolean isWithinMessage;
+    private volatile long pingedAt = System.nanoTime();
 
     ExecCaller(Daemon edge, String authorization, String app, String script) {
         String start = new String(Json.encode(Map.of("command", List.of("sh", "-c", script))), UTF_8);
@@ -71,8 +74,27 @@ final class ExecCaller implements WebSocket.Listener, AutoCloseable {
 
     /** The box's last message, or {@link #CUT}. */
     String awaitEnd() {
-        socket.join();
-        return end.orTimeout(Cluster.PATIENCE.toSeconds(), SECONDS).join();
+        WebSocket opened = socket.join();
+        await().atMost(Cluster.PATIENCE).until(() -> {
+            // The JDK's client misses an end that comes just after a ping, and only a write shows it then.
+            if (System.nanoTime() - pingedAt > SECONDS.toNanos(5)) {
+                var _ = opened.sendPing(ByteBuffer.allocate(0)).whenComplete((_, failure) -> {
+                    if (failure != null && Throwables.getRootCause(failure) instanceof IOException) {
+                        end.complete(CUT);
+                    }
+                });
+                pingedAt = System.nanoTime();
+            }
+            return end.isDone();
+        });
+        return end.join();
+    }
+
+    @Override
+    public CompletionStage<?> onPing(WebSocket from, ByteBuffer message) {
+        pingedAt = System.nanoTime();
+        from.request(1);
+        return null;
     }
 
     boolean hasEnded() {
