@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TinyPiecesTest {
     private static final String CHUNKED = "HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n";
     private static final String TEXT = "0123456789".repeat(500);
-    private static final String BYTE_BY_BYTE = TEXT.replaceAll(".", "1\n$0\n");
+    private static final String BYTE_BY_BYTE = TEXT.replaceAll("[0-9]", "1\n$0\n");
 
     @AutoClose
     private final Chain chain = new Chain();
