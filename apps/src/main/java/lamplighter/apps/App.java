@@ -63,7 +63,7 @@ final class App {
         host = box.host;
         traffic = host.traffic();
         health = new AppHealth(tenure, traffic);
-        job = new Job(box, tenure);
+        job = new Job(box, tenure, versions);
         visitors = new Visitors(this, tenure, traffic);
         footprint = box.footprintOf(tenure.app());
         demand = new Demand(this, footprint, traffic);

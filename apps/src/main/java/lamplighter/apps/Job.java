@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an {@link App}'s schedule is owed. Each of its times gets tries until one exits with status 0 or listens, and no more than the
  * definition allows, on whichever boxes they run. A time that comes during a try is skipped.
+ *
+ * <p>An app that has listened stays a server until a version sets {@code job-timeout}. A server's runs are no tries: its schedule only
+ * wakes it, and a new version that does not listen has failed.
  */
 final class Job {
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(10);
     private static final int MOST_DOUBLINGS = 5;
 
-    /** In the result of a server that listened before any of its times. */
+    /** In what is stored of an app before any of its times. */
     private static final StoreTime NO_TIME = new StoreTime(0);
 
     /** As an agent passes it to its successor. */
@@ -30,6 +33,7 @@ final class Job {
 
     private final BoxContext box;
     private final AppTenure tenure;
+    private final NextVersion versions;
     private final Scheduler clock;
 
     /** A time that has come, and has had no try on this box. */
@@ -42,9 +46,10 @@ final class Job {
     private boolean running;
     private LocalTick pausesUntil = LocalTick.LONG_AGO;
 
-    Job(BoxContext box, AppTenure tenure) {
+    Job(BoxContext box, AppTenure tenure, NextVersion versions) {
         this.box = box;
         this.tenure = tenure;
+        this.versions = versions;
         clock = box.host.traffic();
     }
 
@@ -79,8 +84,17 @@ final class Job {
         return !isNewTime() && isOwed() && clock.now().isBefore(pausesUntil);
     }
 
-    /** Whether a run of that version, which has not listened, is done if it exits with status 0. */
+    /** Whether that version may be a job's. */
     boolean mayBe(Definition version) {
+        return isScheduled(version) && !listens(version) && (version.setsJobTimeout() || !wasServer());
+    }
+
+    /** Whether a run of that version, which has not listened, is done if it exits with status 0. One that has served may have done so. */
+    boolean mayFinish(Definition version) {
+        return mayBe(version) || (isScheduled(version) && versions.hasServed(version));
+    }
+
+    private static boolean isScheduled(Definition version) {
         return version.schedule().isPresent() && !version.alwaysOn().orElse(false);
     }
 
@@ -99,18 +113,20 @@ final class Job {
         return last != null && last.status() == Status.LISTENED;
     }
 
-    /** The same, even if a later version's tries have failed since. */
+    /** The same, even if a later version's tries have failed since. With no schedule, a version can have served only by listening. */
     private boolean wasServer() {
-        return last != null && last.wasServer();
+        return last != null
+                ? last.wasServer()
+                : versions.lastProven().filter(one -> !isScheduled(one)).isPresent();
     }
 
     boolean hasResult() {
         return last != null;
     }
 
-    /** Whether a run of that version is a try. It is if one is owed, unless the version is known to be a server's. */
+    /** Whether a run of that version is a try. */
     boolean wouldTry(Definition run) {
-        return isOwed() && mayBe(run) && !listens(run);
+        return isOwed() && mayBe(run);
     }
 
     /** A run of that version is starting. */
@@ -124,11 +140,11 @@ final class Job {
 
     /**
      * Whether a run that has not listened has the job's time limit, and not the box's for a start. A server that hangs would be down
-     * for as long. So a try has it unless the app was a server, and a deploy's or a visitor's run only if the app is known to be a job.
+     * for as long. So a try has it, and a deploy's or a visitor's run only if the app is known to be a job.
      */
     boolean hasOwnLimit(Definition run) {
         boolean isKnown = run.setsJobTimeout() || (last != null && last.status() == Status.SUCCEEDED);
-        return (running && !wasServer()) || (isKnown && mayBe(run) && !listens(run));
+        return running || (isKnown && mayBe(run));
     }
 
     boolean isOverdue(WatchedRun run) {
@@ -162,17 +178,24 @@ final class Job {
             record(nextTry(run.definition()).ended(how, 0, null));
         } else if (how == Status.LISTENED) {
             listensAs(run.definition());
+        } else if (wasServer() && mayBe(run.definition())) {
+            recordBetweenTimes(Status.SUCCEEDED, run.definition());
         }
         due = null;
     }
 
-    /** That version is a server's. Nothing is stored unless it has a schedule, and would otherwise be taken for a job. */
+    /** That version is a server's. Nothing is stored unless its schedule, or an old result, could have the app taken for a job. */
     void listensAs(Definition version) {
-        if (is(version) && !isOwed()) {
-            StoreTime time = last == null ? NO_TIME : last.due();
-            StoreTime skipped = last == null ? null : last.skipped();
-            record(new JobResult(time, Status.LISTENED, 0, 0, version.version(), box.name(), 0, null, true, skipped));
+        if ((isScheduled(version) || hasResult()) && !hasListened() && !isOwed()) {
+            recordBetweenTimes(Status.LISTENED, version);
         }
+    }
+
+    /** Stores whether the app is a server, as a run that was no try has shown. */
+    private void recordBetweenTimes(Status how, Definition version) {
+        StoreTime time = last == null ? NO_TIME : last.due();
+        StoreTime skipped = last == null ? null : last.skipped();
+        record(new JobResult(time, how, 0, 0, version.version(), box.name(), 0, null, how == Status.LISTENED, skipped));
     }
 
     /**

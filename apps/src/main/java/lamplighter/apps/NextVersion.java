@@ -80,6 +80,14 @@ final class NextVersion {
         return given().served().stream().anyMatch(one -> one.version() == version.version());
     }
 
+    /** The last version that has served by a run of its own. A later one that starts alike counts as served with no run, as does no definition. */
+    Optional<Definition> lastProven() {
+        List<Definition> served = given().served();
+        return served.stream()
+                .takeWhile(one -> one.startsAs(served.getFirst()) && !one.startsAs(Definition.NONE))
+                .reduce((_, older) -> older);
+    }
+
     /** The folders that a link of that version's image must not lose or hide. Null if one that served had the same image and folders. */
     @Nullable
     List<String> foldersToCheck(Definition version) {

@@ -76,7 +76,7 @@ final class Outcomes {
             wants.startFailed(versions.settled());
         } else if (fault == null) {
             events.fellAsleep(name(), why);
-        } else if (exit == AppRun.Exit.CLEAN && job.mayBe(run.definition())) {
+        } else if (exit == AppRun.Exit.CLEAN && job.mayFinish(run.definition())) {
             jobSucceeded(why, run);
         } else if (run.isOnTrial() && !run.activity.hasBegun()) {
             trialFailed(fault + app.volume.checkpoint.whatStays(), exit);

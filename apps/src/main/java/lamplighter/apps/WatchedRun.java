@@ -428,7 +428,7 @@ final class WatchedRun implements AppRun.Listener, ListenWait.Waiter, RunTenure.
         hangs().clear();
         unfinished().cancelProbes();
         forwarded.forEach(AppRequest::noteRunIsGone);
-        boolean hasFinished = exit == AppRun.Exit.CLEAN && !wasTold && app.job.mayBe(definition());
+        boolean hasFinished = exit == AppRun.Exit.CLEAN && !wasTold && app.job.mayFinish(definition());
         if (hasFinished || (app.job.isRunning() && exit != AppRun.Exit.UNAVAILABLE)) {
             confirmWrites();
         }

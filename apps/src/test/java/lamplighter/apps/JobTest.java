@@ -14,9 +14,12 @@ import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.StoreTime;
+import lamplighter.protocol.state.app.Definition;
 import lamplighter.protocol.state.app.JobResult;
 import lamplighter.protocol.state.app.JobResult.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one box makes of the times in an app's schedule. */
 class JobTest {
@@ -336,7 +339,8 @@ class JobTest {
 
         comes(2);
         box.pass(200);
-        assertEnded(Status.FAILED, 3);
+        assertThat(job.versionsFailed).hasSize(1);
+        assertEnded(Status.LISTENED, 1);
 
         comes(3);
         job.visit();
@@ -377,6 +381,61 @@ class JobTest {
 
             assertEnded(Status.SUCCEEDED, 1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aServersDeployThatExitsWithStatus0Fails(boolean hadASchedule) {
+        var verdicts = new ArrayList<Optional<DeployFailure>>();
+        job.definition = hadASchedule ? definition(1, "schedule", "0 * * * *") : definition(1, "env.A", "1");
+        job.visit();
+        box.pass(2);
+
+        box.apps.deploy(job, definition(2, "schedule", "0 * * * *", "image", "deaf"), verdicts::add);
+        box.pass(5);
+        job.run().exit(Exit.CLEAN);
+        job.visit();
+        box.pass(5);
+
+        assertThat(verdicts).containsExactly(Optional.of(DeployFailure.ofVersion("it exited")));
+        assertThat(job.answers).containsExactly("200 from version 1", "200 from version 1");
+    }
+
+    @Test
+    void aVersionThatWasSetAndDoesSoFallsBack() {
+        job.definition = definition(1, "schedule", "0 * * * *", "idle-timeout", "1s");
+        comes(1);
+        box.pass(10);
+        job.fallback = job.definition;
+        job.definition = definition(2, "schedule", "0 * * * *", "image", "deaf");
+
+        comes(2);
+        job.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(job.versionsFailed).hasSize(1);
+        assertThat(job.job.status()).isEqualTo(Status.LISTENED);
+    }
+
+    @Test
+    void aDeployWithAJobTimeoutMakesAJobOfAServerThatItsBoxKeptOn() {
+        var verdicts = new ArrayList<Optional<DeployFailure>>();
+        var keepsOn = new TestBox(definition(0, "always-on", "on"));
+        TestApp its = keepsOn.app("job");
+        its.definition = definition(1, "schedule", "0 * * * *");
+        its.visit();
+        keepsOn.pass(2);
+
+        Definition asJob = definition(2, "schedule", "0 * * * *", "image", "deaf", "job-timeout", "10m");
+        keepsOn.apps.deploy(its, asJob, verdicts::add);
+        keepsOn.pass(100);
+        its.definition = asJob;
+        its.run().exit(Exit.CLEAN);
+        keepsOn.pass(100);
+
+        assertThat(verdicts).containsExactly(Optional.empty());
+        assertThat(keepsOn.runs).hasSize(2);
+        assertThat(its.job.isOfATry()).isFalse();
     }
 
     @Test

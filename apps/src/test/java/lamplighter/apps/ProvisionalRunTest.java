@@ -11,6 +11,7 @@ import lamplighter.apps.TestBox.TestApp;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.kernel.Format;
+import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.Definition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,26 @@ class ProvisionalRunTest {
 
         assertThat(reply).isCompletedWithValue("200 from version 1");
         assertThat(keeper.loaded).hasSize(2);
+    }
+
+    @Test
+    void norIfItsTimeWokeAServer() {
+        set(definition(2, "volume", "/data", "schedule", "0 * * * *"));
+        shop.visit();
+        box.pass(400);
+        shop.fallback = shop.definition;
+        shop.definition = definition(3, "image", "deaf", "volume", "/data", "schedule", "0 * * * *");
+        int openings = keeper.loaded.size();
+
+        box.apps.wakeFor(shop, new StoreTime(3_600_000), 1);
+        box.pass(1);
+        keeper.loaded.getLast().write();
+        assertThat(terms().checkpoint()).startsWith("deploy-3-");
+        shop.run().exit(AppRun.Exit.OTHER);
+        box.pass(5);
+
+        assertThat(shop.run().tenure.definition().version()).isEqualTo(2);
+        assertThat(keeper.loaded).hasSize(openings + 1);
     }
 
     @Test

@@ -47,7 +47,7 @@ public final class AppJson {
         byte[] state = report.state().bytes();
         json.put("state_bytes", state == null ? null : state.length);
         JobResult job = report.state().job();
-        if (job != null && job.status() != JobResult.Status.LISTENED) {
+        if (job != null && job.isOfATry()) {
             json.putObject("last_job")
                     .put("due", job.due().toString())
                     .put("status", job.status().name().toLowerCase(Locale.ROOT))

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param status of the latest try, as are the version, the box and the time taken
  * @param tries those that have begun
  * @param cause null unless the latest try ended badly
- * @param wasServer whether the app has listened, in whichever version, and has succeeded at none of its times since
+ * @param wasServer whether the app has listened, in whichever version, and has not succeeded as a job since
  * @param skipped the latest time that came during one of its tries, and so is owed nothing
  */
 public record JobResult(
@@ -41,6 +41,11 @@ public record JobResult(
     /** Whether nothing more is to happen for that time. */
     public boolean isSettled() {
         return status != Status.RUNNING && triesLeft == 0;
+    }
+
+    /** False if it only says that the app is a server, or has ceased to be one. */
+    public boolean isOfATry() {
+        return status != Status.LISTENED && (status != Status.SUCCEEDED || tries > 0);
     }
 
     public JobResult ended(Status how, long millis, @Nullable String why) {
