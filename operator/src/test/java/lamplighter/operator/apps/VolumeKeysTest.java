@@ -175,7 +175,32 @@ class VolumeKeysTest extends DefinedFleet {
         cluster.serving(SHOP).failed(set("command=v3", "volume=/other"), "it is a file");
         world.runUntil(() -> stored().failure() != null);
         world.await(definitions.rollback(SHOP, LIMIT));
-        assertThat(onBox(SHOP).folders()).containsExactly("/data", "/srv");
+        assertThat(onBox(SHOP).folders()).containsExactly("/data", "/other", "/srv");
+    }
+
+    @Test
+    void aRollbackKeepsTheKeysOfAVersionThatFailed() {
+        deploy("command=v1");
+        set("volume=/data", "volume-lazy=/data/logs");
+        cluster.serving(SHOP).failed(set("command=v2"), "it exited");
+        world.runUntil(() -> stored().failure() != null);
+
+        world.await(definitions.rollback(SHOP, LIMIT));
+
+        assertThat(onBox(SHOP).keys()).containsEntry("volume", "/data").containsEntry("volume-lazy", "/data/logs");
+    }
+
+    @Test
+    void butNotTheFoldersOfItsImage() {
+        deploy("image=shop");
+        cluster.tagged = "second";
+        cluster.imageFolders = List.of("/assets");
+        cluster.serving(SHOP).failed(set("image=shop"), "it does not fit");
+        world.runUntil(() -> stored().failure() != null);
+
+        world.await(definitions.rollback(SHOP, LIMIT));
+
+        assertThat(onBox(SHOP).folders()).isEmpty();
     }
 
     /** That version may serve before the rollback begins. */

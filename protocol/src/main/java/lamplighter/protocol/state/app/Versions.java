@@ -205,10 +205,12 @@ public record Versions(
 
     /**
      * That earlier version again. It loses no folder that it has served with, nor one that the app has now. A version that has yet to
-     * serve may do so before the rollback begins, so only one that has failed gives its folders up.
+     * serve may do so before the rollback begins, so only one that has failed gives up its image's folders. The volume's keys always stay.
      */
     public Definition rolledBackTo(long version, Definition target) {
-        Definition base = next().folders().equals(current.folders()) ? current : next();
+        Definition base = failure != null && earlier != null && current.foldersAreProvisional()
+                ? current.withImageFolders(earlier.imageFolders())
+                : current;
         return base.backTo(version, target).keeping(standing().folders());
     }
 
