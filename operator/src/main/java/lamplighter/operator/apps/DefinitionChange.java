@@ -223,13 +223,26 @@ final class DefinitionChange {
                 && !intent.isLastIn(versions)
                 && !conditions().admit(AppDefinitions.tagOf(app, versions))) {
             return refuse(versions, ConditionCheck.failed("app %s has changed since it was read".formatted(app)));
-        } else if (mayBeHeldUpLong(versions, read.roster()) && context.elapsed(overtookAt, OVERTAKING_GAP)) {
+        } else if (mayBeHeldUpLong(versions, read.roster())
+                && context.elapsed(overtookAt, OVERTAKING_GAP)
+                && couldFollow(state, read.roster())) {
             overtookAt = context.now();
             return after(() -> overtake(read, versions.lastAsked()));
         } else if (versions.deploying() != null) {
             return awaitDeploy(read, binding, versions.lastAsked());
         }
-        Optional<String> overtaken = versions.mayRun() ? intent.overtakenIn(versions) : Optional.empty();
+        boolean hasUndoneADeploy = kind == Kind.ROLLBACK
+                && !overtookAt.equals(LocalTick.LONG_AGO)
+                && versions.current().version() == intent.first().current().version();
+        if (hasUndoneADeploy && target == null) {
+            return refuse(
+                    versions,
+                    OperatorException.conflict(
+                            "the deploy that was under way has been ended, so app %s still has version %d; give --to if you want an earlier one"
+                                    .formatted(app, versions.current().version())));
+        }
+        Optional<String> overtaken =
+                versions.mayRun() && !hasUndoneADeploy ? intent.overtakenIn(versions) : Optional.empty();
         if (overtaken.isPresent()) {
             return refuse(
                     versions,
@@ -323,6 +336,18 @@ final class DefinitionChange {
                 && (underWay.onlySets() || underWay.definition().schedule().isPresent())
                 && !requireNonNull(intent).isLastIn(versions)
                 && roster.format() >= Format.V5;
+    }
+
+    /** A change that would then be refused ends nothing, and waits. A plain rollback asks only that the deploy be undone. */
+    private boolean couldFollow(SavedState state, Roster roster) {
+        try {
+            if (kind != Kind.ROLLBACK || target != null) {
+                var _ = next(state, roster);
+            }
+            return true;
+        } catch (OperatorException _) {
+            return false;
+        }
     }
 
     private CompletableFuture<?> overtake(AppRegistry.Read read, long version) {

@@ -183,6 +183,42 @@ class JobsTest extends Incident {
     }
 
     @Test
+    void aRollbackToAVersionEndsItTooAndGoesThere() {
+        Command deploy = deployJob(Release.NEVER_LISTENS, Map.of());
+
+        complete(rollBack(1L));
+
+        runUntil(deploy::isOver);
+        assertThat(deploy.wasRefusedWith("a later command ended its job")).isTrue();
+    }
+
+    @Test
+    void aPlainRollbackSaysThatItHasEndedIt() {
+        deployJob(Release.NEVER_LISTENS, Map.of());
+
+        Command rollback = rollBack(null);
+
+        runUntil(rollback::isOver);
+        assertThat(rollback.wasRefusedWith("has been ended")).isTrue();
+    }
+
+    @Test
+    void aChangeThatWouldBeRefusedEndsNoJob() {
+        Command deploy = deployJob(Release.JOB, Map.of("env.JOB_SECONDS", "60"));
+
+        Command rollback = rollBack(99L);
+
+        complete(deploy);
+        runUntil(rollback::isOver);
+        assertThat(rollback.wasRefusedWith("version 99")).isTrue();
+    }
+
+    private Command rollBack(Long to) {
+        return fleet.operator()
+                .change(new DefinitionCommand(DefinitionCommand.Verb.ROLLBACK, "job", new TreeMap<>(), to));
+    }
+
+    @Test
     void anUpgradeInPlaceCarriesADeploysJobOver() {
         Command deploy = deployJob(Release.JOB, Map.of("env.JOB_SECONDS", "60"));
         runFor(35);
