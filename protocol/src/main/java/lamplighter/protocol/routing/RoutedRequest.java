@@ -386,7 +386,7 @@ public abstract class RoutedRequest {
 
     private void waitInLine(Decision.Forward route, boolean takesTurns, LocalTick now) {
         boolean isStarting = requireNonNull(ticket).isStarting();
-        cameToARunningApp = !isStarting && (cameToARunningApp || (place == null && waited == null && !awaitedAMove));
+        cameToARunningApp = !isStarting && !awaitedAMove && (cameToARunningApp || (place == null && waited == null));
         Duration timeout = held.timeout();
         if (cameToARunningApp) {
             // Or an overload would leave a line that outlasts it.

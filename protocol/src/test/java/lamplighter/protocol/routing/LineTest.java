@@ -330,6 +330,44 @@ class LineTest {
         assertThat(visitors).allMatch(visitor -> visitor.refusal == Refusal.BUCKET_AWAY);
     }
 
+    @Test
+    void oneThatHasWaitedForAMoveWaitsForRoomForTheWholeHold() {
+        Visitor visitor = findsTheBoxFullAfterAMove();
+
+        isServedOnceThereIsRoomAfter(ofSeconds(20), visitor);
+    }
+
+    @Test
+    void alsoIfItHadComeJustAfterAnEarlierMove() {
+        findsTheBoxFullAfterAMove();
+        Visitor newcomer = come(1).getFirst();
+        world.runFor(ofMillis(100));
+        turnsAwayFor = Refusal.MOVING;
+        world.runFor(ofSeconds(8));
+        turnsAwayFor = null;
+
+        isServedOnceThereIsRoomAfter(ofSeconds(15), newcomer);
+    }
+
+    private Visitor findsTheBoxFullAfterAMove() {
+        isRunning = true;
+        places = 0;
+        turnsAwayFor = Refusal.MOVING;
+        Visitor visitor = come(1).getFirst();
+        world.runFor(ofSeconds(1));
+        turnsAwayFor = null;
+        world.runFor(ofSeconds(1));
+        return visitor;
+    }
+
+    private void isServedOnceThereIsRoomAfter(Duration full, Visitor visitor) {
+        world.runFor(full);
+        assertThat(visitor.refusal).isNull();
+        places = Integer.MAX_VALUE;
+        world.runFor(ofSeconds(3));
+        assertThat(visitor.isServed).isTrue();
+    }
+
     private List<Visitor> come(int count) {
         List<Visitor> visitors = Stream.generate(Visitor::new).limit(count).toList();
         visitors.forEach(Visitor::route);
