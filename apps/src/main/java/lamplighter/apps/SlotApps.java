@@ -22,8 +22,6 @@ import lamplighter.protocol.agent.slots.Tenure;
 import lamplighter.protocol.agent.slots.Want;
 import lamplighter.protocol.kernel.time.LocalTick;
 import lamplighter.protocol.kernel.time.Scheduler;
-import lamplighter.protocol.kernel.time.Scheduler.Timer;
-import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.routing.RoutedRequest;
 import lamplighter.protocol.state.app.AppId;
@@ -37,17 +35,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The apps of one tenure, and the requests that they have in flight. An app without requests goes to sleep: after the
  * idle timeout, or at once in a handover. The slot is vacated only when every app is confirmed asleep (rule 9), which takes the last
- * save of its volume. If that is late, the slot opens again for the other apps until it has landed (rule 28).
+ * save of its volume. Its {@link Departure} sees that the other apps serve if that takes long.
  */
 final class SlotApps {
     private static final Duration CUT_TICK = Duration.ofMillis(10);
 
-    private static final Duration UNREACHABLE_DRAIN = Duration.ofMillis(250);
-
     /** An app serves again if its move has not followed its quiet moment by then. The mover may have died. */
     private static final Duration LULL_LASTS = Duration.ofSeconds(4);
-
-    private static final Duration LATE_SAVE_TICK = Duration.ofMillis(100);
 
     private final Tenure tenure;
     private final BoxContext box;
@@ -63,22 +57,7 @@ final class SlotApps {
     private final Map<AppTenure, QuietMoment> lulls = new LinkedHashMap<>();
 
     private final Set<AppRequest> held = new LinkedHashSet<>();
-    private @Nullable QuietMoment handover;
-
-    /** The apps that a handover stops ahead of the others, and the wait that holds their requests until it is over. */
-    private final Map<AppTenure, App> stoppedFirst = new LinkedHashMap<>();
-
-    private @Nullable QuietMoment slowAppsWait;
-    private Timer slowAppsTick = Timer.NONE;
-
-    /** The apps that were still stopping when a handover was called off, with what waits for each to be forgotten. They never run again. */
-    private final Map<AppTenure, List<Runnable>> late = new LinkedHashMap<>();
-
-    /** For a last save, while the slot is closed. It doubles each time, so that an app that is always slow cannot prevent the move. */
-    private Duration patience = Duration.ofSeconds(5);
-
-    private Timer lateSaveTick = Timer.NONE;
-    private boolean isAskedToLeave;
+    private final Departure departure;
     private boolean leaving;
     private volatile int awake;
     private volatile boolean usesVolumes;
@@ -88,6 +67,7 @@ final class SlotApps {
         this.box = box;
         timeouts = box.timeouts;
         scheduler = box.host.traffic();
+        departure = new Departure(this, box);
     }
 
     Tenure tenure() {
@@ -114,7 +94,7 @@ final class SlotApps {
             scheduler.after(RoutedRequest.HELD_AT_A_BOX, () -> {
                 if (held.contains(request)) {
                     // An edge waits for a move however long it takes, and nothing bounds a last save.
-                    boolean awaitsSave = late.containsKey(request.tenure()) || isHeldUpByItsVolume(usage.app);
+                    boolean awaitsSave = departure.awaitsSave(usage.app);
                     request.turnAway(awaitsSave && request.mayGoBack() ? Refusal.BUCKET_AWAY : Refusal.MOVING);
                 }
             });
@@ -200,6 +180,7 @@ final class SlotApps {
 
     /** Tends each app, forgets those that have long been asleep, and reports on those that take room or are in trouble. */
     void survey(Consumer<AppLoad> takingRoom, Consumer<AppLoad> others) {
+        departure.review();
         LocalTick now = scheduler.now();
         new LinkedHashMap<>(apps).forEach((app, usage) -> {
             usage.app.tend(!usage.requests.isEmpty());
@@ -240,12 +221,13 @@ final class SlotApps {
         usage.app.leave();
         usage.app.volume.release();
         apps.remove(app);
-        stoppedFirst.remove(app);
-        List<Runnable> waiting = late.remove(app);
-        if (waiting != null) {
+        if (departure.forgotten(app)) {
             turnAwayUnseen(usage, Refusal.MOVING);
-            waiting.forEach(scheduler::execute);
         }
+    }
+
+    void forget(AppTenure app) {
+        Optional.ofNullable(apps.get(app)).ifPresent(usage -> forget(app, usage));
     }
 
     private static void turnAwayUnseen(AppUsage usage, Refusal why) {
@@ -254,9 +236,9 @@ final class SlotApps {
 
     /** @param due null unless a time of its schedule has come */
     void wake(AppTenure tenureOfApp, Want reason, @Nullable StoreTime due, int perMinute) {
-        if (late.containsKey(tenureOfApp)) {
-            late.get(tenureOfApp).add(() -> wake(tenureOfApp, reason, due, perMinute));
-        } else if (!leaving && tenureOfApp.isOpen()) {
+        if (!departure.defer(tenureOfApp, () -> wake(tenureOfApp, reason, due, perMinute))
+                && !leaving
+                && tenureOfApp.isOpen()) {
             App app = usageOf(tenureOfApp).app;
             app.footprint.expect(perMinute, scheduler.now());
             if (due != null) {
@@ -276,9 +258,7 @@ final class SlotApps {
     }
 
     void deploy(AppTenure app, Definition next, Consumer<Optional<DeployFailure>> failure) {
-        if (late.containsKey(app)) {
-            late.get(app).add(() -> deploy(app, next, failure));
-        } else if (!leaving && app.isOpen()) {
+        if (!departure.defer(app, () -> deploy(app, next, failure)) && !leaving && app.isOpen()) {
             AppUsage usage = usageOf(app);
             usage.deploys.add(new Deployment(box, this, app, usage, next, failure));
             if (usage.deploys.size() == 1) {
@@ -291,97 +271,33 @@ final class SlotApps {
         return leaving;
     }
 
-    /** @param unreachable whether the box is, so that nearly every request that it waited for would have lost its client */
+    Stream<App> all() {
+        return apps.values().stream().map(usage -> usage.app);
+    }
+
+    boolean hasRequests() {
+        return !requests(_ -> true).isEmpty();
+    }
+
+    boolean hasLastingRequest() {
+        return inFlight(_ -> true).stream().anyMatch(one -> one.isLasting(scheduler.now(), timeouts.drain()));
+    }
+
     void awaitQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
-        cancelQuiet();
-        isAskedToLeave = true;
-        onceLateAppsSleep(() -> findQuiet(urgent, unreachable, quiet));
+        departure.awaitQuiet(new Departure.Ask(urgent, unreachable, quiet));
     }
 
-    private void onceLateAppsSleep(Runnable then) {
-        if (late.keySet().stream().anyMatch(app -> usageOf(app).app.isAwake())) {
-            slowAppsTick = scheduler.after(LATE_SAVE_TICK, () -> onceLateAppsSleep(then));
-        } else {
-            then.run();
-        }
-    }
-
-    private void findQuiet(boolean urgent, boolean unreachable, Consumer<Boolean> quiet) {
-        if (!urgent && apps.values().stream().anyMatch(usage -> usage.app.asksToStayAwake())) {
-            cancelQuiet();
-            quiet.accept(false);
-            return;
-        }
-        Runnable awaitAll = () -> {
-            handover = newWait(
-                    _ -> true, urgent, unreachable ? Spans.min(UNREACHABLE_DRAIN, timeouts.drain()) : timeouts.drain());
-            awaitOrCancel(handover, quiet);
-        };
-        if (unreachable) {
-            awaitAll.run();
-        } else {
-            stopSlowAppsFirst(urgent, quiet, awaitAll);
-        }
-    }
-
-    private void awaitOrCancel(QuietMoment wait, Consumer<Boolean> quiet) {
-        wait.await(found -> {
-            if (!found) {
-                cancelQuiet();
-            }
-            quiet.accept(found);
-        });
-    }
-
-    /**
-     * A slot leaves only once all its apps have stopped. So those that may take longer than the box allows others stop first, while
-     * their neighbours serve (rule 14).
-     */
-    private void stopSlowAppsFirst(boolean urgent, Consumer<Boolean> quiet, Runnable then) {
-        apps.forEach((app, usage) -> {
-            if (usage.app.isAwake() && stopTimeoutOf(usage.app).compareTo(timeouts.stop()) > 0) {
-                stoppedFirst.put(app, usage.app);
-            }
-        });
-        if (stoppedFirst.isEmpty()) {
-            then.run();
-            return;
-        }
-        if (!urgent && inFlight(_ -> true).stream().anyMatch(one -> one.isLasting(scheduler.now(), timeouts.drain()))) {
-            cancelQuiet();
-            quiet.accept(false);
-            return;
-        }
-        QuietMoment wait = newWait(this::isOfAnAppStoppedFirst, urgent, timeouts.drain());
-        slowAppsWait = wait;
-        awaitOrCancel(wait, found -> {
-            if (found) {
-                stoppedFirst.values().forEach(App::leave);
-                awaitSlowApps(wait, then);
-            } else {
-                quiet.accept(false);
-            }
-        });
-    }
-
-    private boolean isOfAnAppStoppedFirst(AppRequest request) {
-        return stoppedFirst.containsKey(request.tenure());
-    }
-
-    private void awaitSlowApps(QuietMoment wait, Runnable then) {
+    /** Stops those apps if they have nothing in flight, after cutting what the wait does not wait for. */
+    void stopOnceDrained(QuietMoment wait, Set<AppTenure> stopping) {
+        Predicate<AppRequest> theirs = request -> stopping.contains(request.tenure());
         // One that waits for the app's next run would start it again.
-        turnAwayUnseen(request -> isOfAnAppStoppedFirst(request) && !held.contains(request), Refusal.MOVING);
-        if (cutOverdue(wait, this::isOfAnAppStoppedFirst)) {
-            stoppedFirst.values().forEach(App::stop);
-        }
-        if (stoppedFirst.values().stream().anyMatch(App::isAwake)) {
-            slowAppsTick = scheduler.after(CUT_TICK, () -> awaitSlowApps(wait, then));
-        } else {
-            then.run();
+        turnAwayUnseen(theirs.and(request -> !held.contains(request)), Refusal.MOVING);
+        if (cutOverdue(wait, theirs)) {
+            all().filter(app -> stopping.contains(app.tenure)).toList().forEach(App::stop);
         }
     }
 
-    private Duration stopTimeoutOf(App app) {
+    Duration stopTimeoutOf(App app) {
         return app.phase() instanceof Phase.Awake phase
                 ? phase.run().definition().stopTimeout().orElse(timeouts.stop())
                 : Duration.ZERO;
@@ -408,28 +324,7 @@ final class SlotApps {
     }
 
     void cancelQuiet() {
-        slowAppsTick.cancel();
-        stoppedFirst.values().forEach(App::stay);
-        stoppedFirst.clear();
-        if (slowAppsWait != null) {
-            endWait(slowAppsWait);
-            slowAppsWait = null;
-        }
-        if (handover != null) {
-            endWait(handover);
-            handover = null;
-        }
-        isAskedToLeave = false;
-        forgetLateApps();
-    }
-
-    /** While the slot is still to leave they stay, or a visitor would start a run that had to stop again at once. */
-    private void forgetLateApps() {
-        if (!isAskedToLeave && !leaving) {
-            List.copyOf(late.keySet()).stream()
-                    .filter(app -> !usageOf(app).app.isAwake())
-                    .forEach(app -> forget(app, usageOf(app)));
-        }
+        departure.cancel();
     }
 
     void restart(AppTenure app, Runnable done) {
@@ -525,6 +420,7 @@ final class SlotApps {
     }
 
     CompletableFuture<Void> retire() {
+        QuietMoment handover = departure.close();
         leave();
         leaving = true;
         cutOverdue(handover != null ? handover : newWait(_ -> true, true, timeouts.drain()), _ -> true, () -> {});
@@ -535,44 +431,19 @@ final class SlotApps {
 
     /** After {@link #retire}, whose result never completes if the handover is called off. */
     void callOffForALateSave(Runnable calledOff) {
-        watchLastSaves(scheduler.now(), calledOff);
-    }
-
-    private void watchLastSaves(LocalTick since, Runnable calledOff) {
-        LocalTick now = scheduler.now();
-        if (!usesVolumes && requests(_ -> true).isEmpty()) {
-            return;
-        }
-        boolean isLate = !now.isBefore(since.plus(patience))
-                && box.leaseRuns()
-                && requests(_ -> true).isEmpty()
-                && apps.values().stream().anyMatch(usage -> isHeldUpByItsVolume(usage.app));
-        if (isLate) {
-            openAgain();
-            calledOff.run();
-        } else {
-            LocalTick from = box.leaseRuns() ? since : now;
-            lateSaveTick = scheduler.after(LATE_SAVE_TICK, () -> watchLastSaves(from, calledOff));
-        }
-    }
-
-    private boolean isHeldUpByItsVolume(App app) {
-        return app.phase() instanceof Phase.Stopping stopping
-                && (app.volume.isStuck() || stopping.run().waitedForVolume().compareTo(patience) >= 0);
+        departure.watchLastSaves(scheduler.now(), calledOff);
     }
 
     /** Each app is forgotten once it sleeps, so the slot begins afresh, as it would after it had been vacated. */
-    private void openAgain() {
+    void openAgain() {
         leaving = false;
-        patience = patience.multipliedBy(2);
         vacated = new CompletableFuture<>();
-        apps.keySet().forEach(app -> late.putIfAbsent(app, new ArrayList<>(0)));
         cancelQuiet();
         List.copyOf(waits).forEach(this::endWait);
     }
 
     CompletableFuture<Void> kill() {
-        lateSaveTick.cancel();
+        departure.close();
         leaving = false; // Or an app whose last request ends below would be asked to stop gently.
         leave();
         // The requests first, or a reply that ends with its connection would look whole.
@@ -613,18 +484,18 @@ final class SlotApps {
     }
 
     boolean isHeld(AppRequest request) {
-        return (!waits.isEmpty() || !late.isEmpty())
-                && !request.tenure().isSuspended()
-                && (late.containsKey(request.tenure()) || waits.stream().anyMatch(wait -> wait.holds(request)));
+        return (departure.holds(request.tenure())
+                        || (!waits.isEmpty() && waits.stream().anyMatch(wait -> wait.holds(request))))
+                && !request.tenure().isSuspended();
     }
 
-    private QuietMoment newWait(Predicate<AppRequest> concerns, boolean urgent, Duration drain) {
+    QuietMoment newWait(Predicate<AppRequest> concerns, boolean urgent, Duration drain) {
         var wait = new QuietMoment(this, concerns, urgent, drain, scheduler);
         waits.add(wait);
         return wait;
     }
 
-    private void endWait(QuietMoment wait) {
+    void endWait(QuietMoment wait) {
         wait.cancel();
         waits.remove(wait);
         lulls.values().remove(wait);
@@ -633,8 +504,6 @@ final class SlotApps {
 
     private void leave() {
         eachApp().forEach(usage -> usage.app.leave());
-        slowAppsTick.cancel();
-        stoppedFirst.clear();
         waits.forEach(QuietMoment::cancel);
         turnAwayUnseen(_ -> true, Refusal.MOVING);
     }
@@ -706,6 +575,6 @@ final class SlotApps {
             eachApp().forEach(usage -> usage.app.volume.release());
             vacated.complete(null);
         }
-        forgetLateApps();
+        departure.review();
     }
 }

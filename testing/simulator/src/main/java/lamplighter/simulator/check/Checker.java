@@ -57,6 +57,7 @@ public abstract class Checker implements History, Observer {
                         new GrantsKept(fleet, history),
                         new ChangesHold(fleet, history),
                         new BystandersUndisturbed(fleet, history),
+                        new NeighboursServe(fleet, history),
                         new StartsKillNothing(fleet, history),
                         new BlameHasCause(fleet, history),
                         new TakersAreReady(fleet, history),

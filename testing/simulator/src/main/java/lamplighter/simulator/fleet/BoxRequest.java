@@ -49,6 +49,7 @@ final class BoxRequest extends AppRequest {
     private Runnable leaves = () -> {};
     private long reachedAppAt;
     private boolean hasPlace;
+    private boolean wasLetIn;
     private boolean ended;
 
     BoxRequest(Agent agent, AppTenure tenure, Route route, Kind kind, Sender sender) {
@@ -155,6 +156,7 @@ final class BoxRequest extends AppRequest {
     @Override
     protected boolean takePlace(boolean toWait) {
         releasePlace();
+        wasLetIn |= !toWait;
         hasPlace = !toWait && agent.machine().relay().takePlace(routed.app().id());
         return toWait || hasPlace;
     }
@@ -178,6 +180,9 @@ final class BoxRequest extends AppRequest {
 
     @Override
     protected void refuse(Refusal why, String detail) {
+        if (!ended && !wasLetIn && (why == Refusal.MOVING || why == Refusal.BUCKET_AWAY)) {
+            agent.machine().fleet.observer().heldInVain(agent, app);
+        }
         end(() -> sender.refused(why));
     }
 

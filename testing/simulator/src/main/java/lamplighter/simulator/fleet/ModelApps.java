@@ -63,6 +63,7 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     private long hangUpsUntil;
     private long startsFailUntil;
     private @Nullable Duration nextStopTakes;
+    private final Map<String, Duration> stopsTake = new HashMap<>();
     private final List<String> prepared = new ArrayList<>();
     private final Map<AppRef, Long> firstReadyAt = new HashMap<>();
     private final List<Runnable> unheard = new ArrayList<>();
@@ -256,6 +257,11 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
         nextStopTakes = length;
     }
 
+    /** The same, for every stop of that app. */
+    public void stopSlowly(String app, Duration length) {
+        stopsTake.put(app, length);
+    }
+
     /** The apps that were prepared here, in order. */
     public List<String> prepared() {
         return List.copyOf(prepared);
@@ -388,8 +394,8 @@ public final class ModelApps implements AppGuard, AppRun.Starter {
     }
 
     @Nullable
-    Duration takeSlowStop() {
-        Duration length = nextStopTakes;
+    Duration takeSlowStop(AppRef app) {
+        Duration length = stopsTake.getOrDefault(app.name(), nextStopTakes);
         nextStopTakes = null;
         return length;
     }

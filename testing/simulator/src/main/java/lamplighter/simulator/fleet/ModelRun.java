@@ -240,7 +240,7 @@ final class ModelRun implements AppRun {
     @Override
     public void stop() {
         noteEnding();
-        Duration slowly = apps.takeSlowStop();
+        Duration slowly = apps.takeSlowStop(ref);
         if (slowly != null) {
             traffic.after(slowly, this::kill);
         } else if (apps.areReal() && isInUse() && apps.random.nextBoolean()) {

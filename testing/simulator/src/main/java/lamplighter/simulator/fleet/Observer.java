@@ -33,6 +33,9 @@ public interface Observer {
     /** The box's gate let the request through to the app. */
     default void admitted(Agent agent, Decision.Forward route, AppTenure app) {}
 
+    /** The box has held a request for a handover or a restart, and gives it back to its edge. */
+    default void heldInVain(Agent agent, AppTenure app) {}
+
     /** The request has reached a run of the app. */
     default void delivered(Agent agent, Decision.Forward route, AppTenure app) {}
 

@@ -32,6 +32,13 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void heldInVain(Agent agent, AppTenure app) {
+        for (Observer observer : all) {
+            observer.heldInVain(agent, app);
+        }
+    }
+
+    @Override
     public void reported(Machine machine, Event event, String message) {
         for (Observer observer : all) {
             observer.reported(machine, event, message);
