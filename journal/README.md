@@ -121,6 +121,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Volumes in the agent: folders, gates, failover and the budget](volumes-in-the-agent.md)
 - [Taking back the writes of a version that failed](provisional-writes.md)
 - [Waiting for a volume: last saves, time limits and freezes](waiting-for-volumes.md)
+- [How long a stopped app waits for a slow neighbour](waiting-for-a-slow-neighbour.md)
 - [Deleting a volume that may be wanted again](deleting-volumes.md)
 - [Telling heirs how far a volume had come](forgotten-saves.md)
 - [The speed of volumes: filling, uploads in the budget, cold wakes and memory](volume-speeds.md)
