@@ -219,7 +219,6 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 
 ## Records
 
-- [Fine points of 0.7.0, which the manual leaves out](fine-points.md)
 - [The fixes of 0.6.1, one by one](release-notes-0.6.1.md)
 - [The protocol of 0.6.0, with its numbers](protocol-0.6.0.md)
 - [The limits and thresholds of 0.6.0](limits-0.6.0.md)
