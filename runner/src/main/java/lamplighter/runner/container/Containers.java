@@ -125,6 +125,7 @@ final class Containers implements RunKind {
 
     @Override
     public void close() {
+        sandboxes.close();
         router.cutAll();
     }
 

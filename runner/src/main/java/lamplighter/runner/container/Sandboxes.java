@@ -45,6 +45,7 @@ final class Sandboxes {
     private final Deque<Wish> wishes = new ArrayDeque<>();
     private final List<Reach> beingMade = new ArrayList<>();
     private int expected;
+    private boolean isClosed;
     private Timer forgetExpected = Timer.NONE;
 
     private record Wish(LiveRun live, Consumer<Sandbox> then) {}
@@ -69,6 +70,11 @@ final class Sandboxes {
         expected = Math.max(0, expected - 1);
         wishes.add(new Wish(live, then));
         handOut();
+    }
+
+    /** The guard is about to kill every sandbox, so one that is still being made will fail, and that is no fault. */
+    void close() {
+        isClosed = true;
     }
 
     void refill() {
@@ -130,7 +136,7 @@ final class Sandboxes {
         beingMade.remove(reach);
         if (wishes.size() > beingMade.size()) {
             wishes.remove().live().ended(Ending.notStarted(why));
-        } else {
+        } else if (!isClosed) {
             LOG.log(WARNING, why);
         }
     }
