@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import lamplighter.protocol.kernel.bucket.Bucket;
 import lamplighter.protocol.kernel.bucket.DeleteResult;
 import lamplighter.protocol.kernel.bucket.ETag;
+import lamplighter.protocol.kernel.bucket.Failure;
 import lamplighter.protocol.kernel.bucket.GetResult;
 import lamplighter.protocol.kernel.bucket.ListResult;
 import lamplighter.protocol.kernel.bucket.PutResult;
@@ -24,7 +25,11 @@ record VolumeBuckets(Bucket own, Buckets others, Supplier<BucketAddress> cluster
     @Override
     public void get(String key, @Nullable ETag known, Consumer<GetResult> reply) {
         String url = urlIn(key);
-        bucketAt(url).get(key.substring(url.length()), known, reply);
+        bucketAt(url)
+                .get(
+                        key.substring(url.length()),
+                        known,
+                        result -> reply.accept(result instanceof Failure failure ? naming(url, failure) : result));
     }
 
     @Override
@@ -35,7 +40,7 @@ record VolumeBuckets(Bucket own, Buckets others, Supplier<BucketAddress> cluster
                         url.isEmpty()
                                 ? write
                                 : new Write(write.key().substring(url.length()), write.replaces(), write.body()),
-                        reply);
+                        result -> reply.accept(result instanceof Failure failure ? naming(url, failure) : result));
     }
 
     @Override
@@ -46,18 +51,29 @@ record VolumeBuckets(Bucket own, Buckets others, Supplier<BucketAddress> cluster
                         prefix.substring(url.length()),
                         continuation,
                         result -> reply.accept(
-                                !url.isEmpty() && result instanceof ListResult.Page page ? under(url, page) : result));
+                                switch (result) {
+                                    case Failure failure -> naming(url, failure);
+                                    case ListResult.Page page -> url.isEmpty() ? page : under(url, page);
+                                }));
     }
 
     @Override
     public void delete(String key, @Nullable ETag version, Consumer<DeleteResult> reply) {
         String url = urlIn(key);
-        bucketAt(url).delete(key.substring(url.length()), version, reply);
+        bucketAt(url)
+                .delete(
+                        key.substring(url.length()),
+                        version,
+                        result -> reply.accept(result instanceof Failure failure ? naming(url, failure) : result));
     }
 
     /** With its last slash, or empty. */
     private static String urlIn(String key) {
         return key.contains("://") ? key.substring(0, key.lastIndexOf("/" + AppVolume.KEYS) + 1) : "";
+    }
+
+    private static Failure naming(String url, Failure failure) {
+        return url.isEmpty() ? failure : failure.atVolumeBucket(url.substring(0, url.length() - 1));
     }
 
     private Bucket bucketAt(String url) {

@@ -30,7 +30,7 @@ final class ShowAppCommand extends AppCommand {
     protected int run() {
         AppReport report = await(context -> AppReport.ofApp(context, app));
         List<String> hostnames = report.hosts().stream().map(HostRow::name).toList();
-        Optional<VolumeReport> volume = await(context -> VolumeReport.of(context, report));
+        VolumeReport.OfApp volume = await(context -> VolumeReport.of(context, report));
         ObjectNode json = VolumeJson.addTo(AppJson.app(report), volume);
         byte[] state = report.state().bytes();
 
@@ -43,7 +43,8 @@ final class ShowAppCommand extends AppCommand {
                         state != null
                                 ? Words.count(state.length, "byte")
                                 : report.state().lost() ? "lost" : "none");
-        volume.ifPresent(found -> table.row("Volume", Words.folders(found) + ": " + Words.volume(found)));
+        volume.volume().ifPresent(found -> table.row("Volume", Words.folders(found) + ": " + Words.volume(found)));
+        Optional.ofNullable(volume.error()).ifPresent(error -> table.row("Volume", "unread: " + error));
         addDefinition(table, report.versions());
         JsonNode job = json.get("last_job");
         if (job != null) {

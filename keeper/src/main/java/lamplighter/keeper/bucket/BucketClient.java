@@ -91,7 +91,7 @@ public final class BucketClient implements Buckets, AutoCloseable {
         StoreConfig config = bucket == null ? own : at(bucket, own.bucket().endpoint());
         Lanes its = lanes.computeIfAbsent(
                 config.bucket(), _ -> new Lanes(new Lane(headsLoop, config), new Lane(transfersLoop, config)));
-        return new Context(scheduler, new Share(its, scheduler, throttled), random, events);
+        return new Context(scheduler, new Share(its, bucket, scheduler, throttled), random, events);
     }
 
     @Override
@@ -114,8 +114,10 @@ public final class BucketClient implements Buckets, AutoCloseable {
         private final Lane transfers;
         private final Executor replies;
         private final Runnable throttled;
+        private final @Nullable String volumeBucket;
 
-        Share(Lanes lanes, Executor replies, Runnable throttled) {
+        Share(Lanes lanes, @Nullable String volumeBucket, Executor replies, Runnable throttled) {
+            this.volumeBucket = volumeBucket;
             this.throttled = throttled;
             heads = lanes.heads();
             transfers = lanes.transfers();
@@ -175,12 +177,16 @@ public final class BucketClient implements Buckets, AutoCloseable {
                 String key,
                 BiConsumer<Bucket, Consumer<R>> send,
                 Consumer<R> reply,
-                Consumer<Failure> unsent) {
+                Consumer<Failure> failed) {
             Consumer<R> answer = result -> replies.execute(() -> {
                 if (result instanceof Failure failure && failure.kind() == Failure.Kind.THROTTLED) {
                     throttled.run();
                 }
-                reply.accept(result);
+                if (volumeBucket != null && result instanceof Failure failure) {
+                    failed.accept(failure.atVolumeBucket(volumeBucket));
+                } else {
+                    reply.accept(result);
+                }
             });
             try {
                 Lane lane = VolumeId.isHeadKey(key) ? heads : transfers;
@@ -193,7 +199,7 @@ public final class BucketClient implements Buckets, AutoCloseable {
                                     verb + " " + key,
                                     done -> send.accept(lane.bucket(), done),
                                     answer,
-                                    why -> replies.execute(() -> unsent.accept(why))));
+                                    why -> replies.execute(() -> failed.accept(why))));
                 }
             } catch (RejectedExecutionException _) {
                 // The client is closed.

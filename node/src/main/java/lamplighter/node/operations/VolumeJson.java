@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import lamplighter.operator.StoredVolumes;
 import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.state.beat.VolumeUse;
@@ -49,9 +48,9 @@ public final class VolumeJson {
         return json;
     }
 
-    public static ObjectNode addTo(ObjectNode app, Optional<VolumeReport> volume) {
-        volume.ifPresent(found -> app.set("volume", of(found)));
-        return app;
+    public static ObjectNode addTo(ObjectNode app, VolumeReport.OfApp report) {
+        report.volume().ifPresent(found -> app.set("volume", of(found)));
+        return report.error() == null ? app : app.put("volume_error", report.error());
     }
 
     public static ObjectNode snapshot(String app, String id) {

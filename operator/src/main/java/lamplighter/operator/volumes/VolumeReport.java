@@ -12,6 +12,7 @@ import lamplighter.operator.StatedMarks;
 import lamplighter.operator.recovery.LostApps;
 import lamplighter.operator.status.AppReport;
 import lamplighter.protocol.kernel.Context;
+import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.kernel.time.StoreTime;
 import lamplighter.protocol.state.app.AppVolume;
 import lamplighter.protocol.state.app.Versions;
@@ -49,9 +50,30 @@ public record VolumeReport(
                 .thenApply(Optional::orElseThrow);
     }
 
-    /** Empty if the app has no volume. */
-    public static CompletableFuture<Optional<VolumeReport>> of(Context context, AppReport app) {
-        return withStatedMark(context, app).thenCompose(marked -> of(context, marked.versions()));
+    /**
+     * What a report on a whole app says of its volume.
+     *
+     * @param volume empty if the app has none, or if it could not be read
+     * @param error why it could not be read
+     */
+    public record OfApp(
+            Optional<VolumeReport> volume, @Nullable String error) {}
+
+    /** A volume bucket that is away does not keep the rest of the app from being shown. */
+    public static CompletableFuture<OfApp> of(Context context, AppReport app) {
+        return withStatedMark(context, app)
+                .thenCompose(marked -> of(context, marked.versions())
+                        .thenApply(report -> new OfApp(report, null))
+                        .exceptionallyCompose(failure -> {
+                            AppVolume volume = marked.versions().volume();
+                            return volume != null
+                                            && volume.bucket() != null
+                                            && OperatorException.is(OperatorException.Kind.UNAVAILABLE, failure)
+                                    ? completedFuture(new OfApp(
+                                            Optional.empty(),
+                                            Futures.cause(failure).getMessage()))
+                                    : CompletableFuture.failedFuture(failure);
+                        }));
     }
 
     private static CompletableFuture<AppReport> withStatedMark(Context context, AppReport app) {

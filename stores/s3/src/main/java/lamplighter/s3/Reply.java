@@ -191,9 +191,7 @@ record Reply(int status, HttpHeaders headers, byte[] body) {
                 " (check AZURE_STORAGE_ACCOUNT and AZURE_STORAGE_KEY, the account's firewall, and this machine's clock)";
             case "ResourceNotFound", "InvalidUri" -> " (check AZURE_STORAGE_ACCOUNT and --endpoint)";
             case "AuthorizationPermissionMismatch" -> " (give this identity the role Storage Blob Data Contributor)";
-            case "NoSuchBucket", "ContainerNotFound" ->
-                " (check --bucket and the store; run 'lamplighter init' for a new cluster, or 'lamplighter recover'"
-                        + " if the bucket was deleted)";
+            case "NoSuchBucket", "ContainerNotFound" -> Failure.IF_NO_BUCKET;
             case "AccessDenied" -> " (check the policy of these credentials)";
             case "RequestTimeTooSkewed" -> " (this machine's clock is more than 15 minutes from the store's)";
             case "" -> " (not a store's error; check --endpoint)";

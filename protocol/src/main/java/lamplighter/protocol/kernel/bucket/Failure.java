@@ -7,8 +7,20 @@ package lamplighter.protocol.kernel.bucket;
  */
 public record Failure(Kind kind, String reason, boolean mayPass)
         implements GetResult, PutResult, ListResult, DeleteResult {
+    /** Ends the reason if the cluster's bucket does not exist. */
+    public static final String IF_NO_BUCKET =
+            " (check --bucket and the store; run 'lamplighter init' for a new cluster, or 'lamplighter recover' if the bucket was deleted)";
+
     public Failure(Kind kind, String reason) {
         this(kind, reason, kind != Kind.REJECTED);
+    }
+
+    /** The same for a call to that {@code volume-bucket}, which says nothing about the cluster's own bucket. */
+    public Failure atVolumeBucket(String url) {
+        return new Failure(
+                kind,
+                reason.replace(IF_NO_BUCKET, " (check that it exists)") + ", at the volume bucket " + url,
+                mayPass);
     }
 
     /** Whether the store keeps that object in an archive, from which only an operator can bring it back. */
