@@ -189,7 +189,7 @@ so read [the manual](../README.md#manual) for what holds now. [The index of bugs
 - [Campaigns of fresh seeds for 0.6.0](campaigns-0.6.0.md)
 - [The outside cases on 0.6.0](outside-cases-0.6.0.md)
 - [The outside cases on 0.6.1](outside-cases-0.6.1.md), and [on 0.7.0](outside-cases-0.7.0.md)
-- The flaky tests [of 0.6.1](flaky-tests-0.6.1.md) and [of 0.7.0](flaky-tests-0.7.0.md)
+- The flaky tests [of 0.6.1](flaky-tests-0.6.1.md), [of 0.7.0](flaky-tests-0.7.0.md) and [of 0.7.1](flaky-tests-0.7.1.md)
 - [The tests that 0.6.0 replaced](replaced-tests-0.6.0.md)
 - [The audit of 0.4.0](audit.md)
 - [The release check of 0.4.0](release-check.md)

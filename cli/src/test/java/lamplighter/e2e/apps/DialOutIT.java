@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -44,8 +45,10 @@ class DialOutIT {
                 // third.
                 var upgrades = CompletableFuture.runAsync(
                         () -> {
-                            Stream.of(edge, edge, box, edge).forEach(Installed::upgrade);
-                            Probe.awaitGone(Installed.successors(edge).subList(0, 2));
+                            List<ProcessHandle> successors = Stream.of(edge, edge, box, edge)
+                                    .map(Installed::upgrade)
+                                    .toList();
+                            Probe.awaitEnded(successors.subList(0, 2));
                         },
                         Thread.ofPlatform().daemon()::start);
                 while (!upgrades.isDone()) {

@@ -1,5 +1,6 @@
 package lamplighter.e2e.apps;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +20,8 @@ import lamplighter.e2e.Launcher;
 
 /** The test app in {@code apps/probe.py}, and its own record of when each of its processes ran. */
 public final class Probe {
+    private static final String STATE = "\nState:\t";
+
     static final Path ROOT =
             Path.of(System.getProperty("lamplighter.launcher")).resolve("../..").normalize();
     static final Path EXAMPLE = ROOT.resolve("examples/counter-app");
@@ -94,6 +97,13 @@ public final class Probe {
                 .until(() -> pids.stream().noneMatch(Probe::isAlive));
     }
 
+    /** For processes that may have ended so long ago that another has their id. */
+    static void awaitEnded(List<ProcessHandle> processes) {
+        await("the end of " + processes)
+                .atMost(Cluster.PATIENCE)
+                .until(() -> processes.stream().noneMatch(process -> process.isAlive() && isAlive(process.pid())));
+    }
+
     /** A signal takes effect only once the process has had a CPU. */
     static void pause(Daemon node) {
         node.signal("STOP");
@@ -110,11 +120,13 @@ public final class Probe {
         return Launcher.HAS_CGROUPS ? TestCgroup.holdsFrozen(pid) : state(pid) == 'T';
     }
 
-    /** The kernel's letter for the process. */
+    /** The kernel's letter for the process. A busy machine soon gives a dead one's id to some thread. */
     static char state(long pid) {
         try {
-            String stat = Files.readString(Path.of("/proc", Long.toString(pid), "stat"));
-            return stat.charAt(stat.lastIndexOf(')') + 2);
+            String status = Files.readString(Path.of("/proc", Long.toString(pid), "status"), ISO_8859_1);
+            return status.contains("\nTgid:\t" + pid + "\n")
+                    ? status.charAt(status.indexOf(STATE) + STATE.length())
+                    : 'X';
         } catch (IOException gone) {
             return 'X';
         }

@@ -80,15 +80,13 @@ class UpgradeIT {
                     () -> assertThat(edge.request("POST", APP, "/").statusCode())
                             .isEqualTo(200),
                     () -> {
-                        for (int round = 0; round < 3; round++) {
-                            Installed.upgrade(box);
-                            Installed.upgrade(edge);
-                        }
+                        List<ProcessHandle> successors = Stream.of(box, edge, box, edge, box, edge)
+                                .map(Installed::upgrade)
+                                .toList();
                         // The streams must outlast the lease that the first box last had.
                         Uninterruptibles.sleepUninterruptibly(LEASE);
                         // Only the first has connections left.
-                        Probe.awaitGone(Installed.successors(box).subList(0, 2));
-                        Probe.awaitGone(Installed.successors(edge).subList(0, 2));
+                        Probe.awaitEnded(successors.subList(0, 4));
                     });
 
             assertThat(socket.echo("still there")).isEqualTo("still there");
