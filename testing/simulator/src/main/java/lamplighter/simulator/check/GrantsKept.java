@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import lamplighter.operator.hosts.Assignment;
 import lamplighter.protocol.state.app.AppId;
+import lamplighter.protocol.state.app.Versions;
 import lamplighter.protocol.state.catalog.AppRow;
 import lamplighter.protocol.state.catalog.HostRow;
 import lamplighter.protocol.state.catalog.Hostname;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A customer keeps what it was given, and is given nothing of another's (rules 16 and 21). A hostname changes hands, and an app is
  * deleted, only by a command that asks for it, and that first read the catalog after the hostname was last given out or the app
  * was made. A hostname joins an app that exists only by that app's id, or on the operator's word. A creation
- * that names an image may take its unfinished app away again.
+ * whose image could not be looked up may take its unfinished app away again.
  */
 final class GrantsKept extends Checker {
     private final Map<String, Long> grantedAt = new HashMap<>();
@@ -115,12 +116,24 @@ final class GrantsKept extends Checker {
     private void checkDeletion(Uplink writer, @Nullable AppRow was) {
         if (was != null
                 && isDeleted(was)
-                && !(was.isBeingCreated() && createdWithAnImage.contains(was.name()))
+                && !isAbandoned(was)
                 && readSince(writer, madeAt.getOrDefault(was.id(), 0L)).stream()
                         .noneMatch(command -> was.name().equals(command.deleted()))) {
             throw broken(
                     "%s deleted app %s, though no command that knew of it asks for that".formatted(writer, was.name()));
         }
+    }
+
+    /** No customer has such an app: it has no hostname, and its slot has refused its first definition. Damage may hide that refusal. */
+    private boolean isAbandoned(AppRow app) {
+        return app.isBeingCreated()
+                && !app.isBeingRestored()
+                && createdWithAnImage.contains(app.name())
+                && history.catalog().grantedRows().stream()
+                        .noneMatch(row -> row.app().equals(app.name()))
+                && (history.soundSince() > madeAt.getOrDefault(app.id(), 0L)
+                        || history.versionsOf(app).log().stream()
+                                .anyMatch(outcome -> outcome.ending() != Versions.Ending.APPLIED));
     }
 
     /** By this write. Its hostnames go with it, whenever they came. */

@@ -2,11 +2,9 @@ package lamplighter.simulator.check;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiPredicate;
 import lamplighter.apps.RunTenure;
 import lamplighter.protocol.kernel.time.Spans;
 import lamplighter.protocol.state.app.AppRef;
-import lamplighter.protocol.state.app.Definition;
 import lamplighter.simulator.fleet.Agent;
 import lamplighter.simulator.fleet.SimulatedFleet;
 
@@ -27,10 +25,9 @@ final class StartsKillNothing extends Checker {
         fleet.world().counters().add(Milestone.KILLED_FOR_MEMORY);
         List<RunTenure> runs = agent.apps().awake();
         Duration excused = Spans.min(TO_MAKE_ROOM, agent.apps().ageOfOldestStart());
-        BiPredicate<AppRef, Definition> isKnown = (one, definition) ->
-                definition.memoryBytes().isPresent() || agent.apps().hasMeasured(one, excused);
-        if (runs.stream().allMatch(run -> isKnown.test(run.app(), run.definition()))
-                && agent.apps().early().stream().allMatch(run -> isKnown.test(run.app(), run.definition()))) {
+        if (runs.stream()
+                .allMatch(run -> run.definition().memoryBytes().isPresent()
+                        || agent.apps().hasMeasured(run.app(), excused))) {
             throw broken("%s ran out of memory with %s, and lost %s"
                     .formatted(
                             agent.machine(), runs.stream().map(RunTenure::app).toList(), app));

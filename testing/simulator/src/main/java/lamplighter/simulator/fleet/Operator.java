@@ -2,6 +2,7 @@ package lamplighter.simulator.fleet;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,11 @@ import lamplighter.operator.volumes.VolumeReport;
 import lamplighter.protocol.kernel.Context;
 import lamplighter.protocol.kernel.calls.Futures;
 import lamplighter.protocol.state.catalog.Row;
+import lamplighter.protocol.state.cluster.Cluster;
 import lamplighter.protocol.state.cluster.Settings;
 import lamplighter.protocol.state.move.BucketAddress;
 import lamplighter.protocol.state.roster.Roster;
+import lamplighter.simulator.store.StoredObject;
 import lamplighter.simulator.store.Uplink;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,10 @@ public final class Operator {
     private final SimulatedFleet fleet;
     private final Map<Uplink, List<HostCommand>> hostCommands = new HashMap<>();
     private final List<Command> acceptances = new ArrayList<>();
+
+    /** The object that named the cluster as each backup began. */
+    private final Map<BackupFolder, StoredObject> backedUpFrom = new HashMap<>();
+
     private int commands;
     private int recoveriesWanted;
     private boolean recovering;
@@ -202,6 +209,7 @@ public final class Operator {
 
     public Command backUp(BackupFolder folder) {
         fleet.observer().backingUp(folder, false);
+        backedUpFrom.compute(folder, (_, _) -> fleet.store().table().peek(Cluster.KEY));
         return run(
                 "backup",
                 (command, context) -> Backup.run(context, command.bucketAddress(), folder, Progress.NONE)
@@ -296,6 +304,7 @@ public final class Operator {
     private void recoverAgain(Consumer<Command> meddle, Purpose purpose) {
         int covered = recoveriesWanted;
         BackupFolder folder = beingRestored;
+        boolean wasInPlace = showsFleetOf(folder);
         Duration ride = fleet.spec().settings().ride(); // Nobody sets a longer one.
         Duration patience = RiderPolicy.USUAL.patience();
         RiderPolicy riders = isNoneCutOff && ride.compareTo(patience) > 0
@@ -315,12 +324,21 @@ public final class Operator {
                     beingRestored = lastRestored;
                 }
                 // This operator restores only into the fleet's present bucket, and says so when it is asked.
-                Purpose next = command.wasRefusedWith("shows that the backup's fleet is still here")
-                        ? Purpose.SOURCE_IS_GONE
-                        : purpose;
+                boolean isAsked = command.wasRefusedWith("shows that the backup's fleet is still here");
+                if (isAsked && wasInPlace && showsFleetOf(folder) && covered == recoveriesWanted) {
+                    throw new IllegalStateException(
+                            "a restore saw no sign of the backup's fleet in a bucket that names it");
+                }
+                Purpose next = isAsked ? Purpose.SOURCE_IS_GONE : purpose;
                 fleet.world().timeline().after(BEFORE_TRYING_AGAIN, () -> recoverAgain(_ -> {}, next));
             }
         });
+    }
+
+    private boolean showsFleetOf(@Nullable BackupFolder folder) {
+        StoredObject then = backedUpFrom.get(folder);
+        StoredObject now = fleet.store().table().peek(Cluster.KEY);
+        return then != null && now != null && Arrays.equals(then.body(), now.body());
     }
 
     public Command run(String line, Function<Context, CompletableFuture<?>> action) {
