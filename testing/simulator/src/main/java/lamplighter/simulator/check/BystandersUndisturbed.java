@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change to one app or hostname ends no other app's run, and cuts none of its requests (rule 17). Nor does an app restart
  * because it gains or loses a hostname. While a slot stays open, a busy run ends only if its own app is restarted, moved or deleted.
+ * Restoring an app's volume restarts the app, and a snapshot does not.
  * A slot is handed over for an app's sake only if no other app runs in it.
  */
 final class BystandersUndisturbed extends Checker {
@@ -63,16 +64,18 @@ final class BystandersUndisturbed extends Checker {
     /** By name: the apps that an operator has asked to move, and those that have failed to start. */
     private final Set<String> movable = new HashSet<>();
 
+    /** The apps whose volumes have failed to open. That is a failed start, so they may move. It excuses no other stop. */
+    private final Set<AppId> unopened = new HashSet<>();
+
     BystandersUndisturbed(SimulatedFleet fleet, BucketHistory history) {
         super(fleet, history);
     }
 
-    /** That is a failed start. */
     @Override
     public void openingFailed(String volume) {
         history.catalog().apps().stream()
                 .filter(app -> history.versionsOf(app).hasVolume(volume))
-                .forEach(app -> mayMove(app.name()));
+                .forEach(app -> unopened.add(app.id()));
     }
 
     @Override
@@ -170,6 +173,7 @@ final class BystandersUndisturbed extends Checker {
                         && app.status() == AppRow.Status.MOVING
                         && !wasUnderWay(app, AppRow.among(before.getOrDefault(name, List.of())))
                         && !movable.contains(name)
+                        && !unopened.contains(app.id())
                         && !isPartOfASplit(writer, AppRow.among(before.get(name)), app)
                         && !isMovedForItsCost(writer, name)) {
                     throw broken("%s moves %s, which nobody asked for".formatted(writer, name));
@@ -317,6 +321,7 @@ final class BystandersUndisturbed extends Checker {
             case Order.Restart restart -> restart.app();
             case Order.Deploy deploy -> deploy.app().id();
             case Order.Define define -> define.app();
+            case Order.EditVolume edit when edit.edit().replaces() -> edit.app();
             case Order.Stop stop -> stop.app();
             case Order.Drop drop -> drop.app();
             default -> null;

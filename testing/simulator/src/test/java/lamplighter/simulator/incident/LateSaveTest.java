@@ -101,7 +101,6 @@ class LateSaveTest extends Incident {
         var snapshot = new CompletableFuture<String>();
         complete(onVolume("snapshot", commands -> commands.snapshot().thenAccept(snapshot::complete)));
         writeWhatCannotBeSaved();
-        runFor(21); // The request has given up, and its write is still unsaved.
 
         failsOnceTheKeeperDies(onVolume("restore", commands -> commands.restore(snapshot.join())));
     }
