@@ -2,6 +2,7 @@ package lamplighter.simulator.incident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Bounds what a failover costs: the time until visitors are served by the very last slot, and the requests that the bucket gets. Virtual
  * time is exact, so a change that makes failovers slower or dearer fails here. The fleet, its slots and the store's throttle are a tenth of
- * the reference size. Each bound is a little above the worst of several seeds (journal/one-pace.md).
+ * the reference size. Each bound is a little above the worst, or the median, of several seeds (journal/one-pace.md).
  */
 class FailoverCostTest extends Incident {
     private static final int BOXES = 60;
@@ -36,6 +37,13 @@ class FailoverCostTest extends Incident {
     private static final double WINDOW = 12;
 
     private record Cost(double darkSeconds, long requests, long throttled) {
+        static Cost medianOf(List<Cost> costs) {
+            return new Cost(
+                    median(costs.stream().map(Cost::darkSeconds)),
+                    median(costs.stream().map(Cost::requests)),
+                    median(costs.stream().map(Cost::throttled)));
+        }
+
         void isWithin(Cost most, String event, SoftAssertions costs) {
             costs.assertThat(darkSeconds).as("dark time of " + event).isLessThanOrEqualTo(most.darkSeconds);
             costs.assertThat(requests).as("requests of " + event).isLessThanOrEqualTo(most.requests);
@@ -58,18 +66,24 @@ class FailoverCostTest extends Incident {
         costs.assertAll();
     }
 
+    /** One seed in about fifteen has a much dearer loss of a site. So this holds the median of five, to bounds that are closer. */
     @Test
     void withWitnesses() {
-        openATenth(QUICK);
-        long quiet = quietRequests();
-        Cost death = lose(List.of(lastInRank()));
-        runFor(20);
-        Cost site = lose(site());
+        var quiet = new ArrayList<Long>();
+        var deaths = new ArrayList<Cost>();
+        var sites = new ArrayList<Cost>();
+        for (int runs = 0; runs < 5; runs++, seed++) {
+            openATenth(QUICK);
+            quiet.add(quietRequests());
+            deaths.add(lose(List.of(lastInRank())));
+            runFor(20);
+            sites.add(lose(site()));
+        }
 
         var costs = new SoftAssertions();
-        costs.assertThat(quiet).as("requests when quiet").isLessThan(670);
-        death.isWithin(new Cost(1.6, 760, 0), "one death", costs);
-        site.isWithin(new Cost(4.1, 1370, 10), "a site", costs);
+        costs.assertThat(median(quiet.stream())).as("requests when quiet").isLessThan(655);
+        Cost.medianOf(deaths).isWithin(new Cost(1.5, 735, 0), "one death", costs);
+        Cost.medianOf(sites).isWithin(new Cost(4.0, 1340, 5), "a site", costs);
         costs.assertAll();
     }
 
@@ -86,6 +100,11 @@ class FailoverCostTest extends Incident {
         assertThat(count(Load.THROTTLED))
                 .as("the bucket refuses nothing, and so no app's commit")
                 .isEqualTo(throttled);
+    }
+
+    private static <T extends Comparable<T>> T median(Stream<T> values) {
+        List<T> sorted = values.sorted().toList();
+        return sorted.get(sorted.size() / 2);
     }
 
     private void openATenth(Settings settings) {
