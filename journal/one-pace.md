@@ -108,3 +108,5 @@ A box that restarts before its seal did not flap in the simulator, before or aft
 | Site: dark; requests; throttled | 8.6 to 9.1; 1,402 to 1,429; 0 | 9.3; 1,500; 0 | within; **1,810; 160** |
 | Witnessed death | 1.2 to 1.5; 710 to 718 | 1.6; 760 | **1.66**; within |
 | Witnessed site | 3.7 to 4.0; 1,283 to 1,324; 0 to 3 | 4.1; 1,370; 10 | **12.9; 1,881; 328** |
+
+The witnessed bounds have since become [closer ones for the median of five seeds](checks-reviewed-0.7.1.md#two-tests-that-needed-a-lucky-seed).

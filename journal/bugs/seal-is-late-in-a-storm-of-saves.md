@@ -22,4 +22,4 @@ Its first draft killed the box as the last throttle ended, and one seed took 8.4
 
 **Also seen.** In both builds, 12 of the 72 seeds fail an earlier assertion of the storm's test, that there are 80 volumes before the storm. The eleven from seed 13 on have 76 to 79.
 The test awaits only every tenth `apps set` before it starts the traffic. At seed 14, the four apps without a volume were among the last ten, and their commands ended after the traffic had begun.
-They seem to have woken under their old definition, and `apps set` is only for the next run. So that is a race in the test's set-up, which is left as it is.
+They seem to have woken under their old definition, and `apps set` is only for the next run. So that is a race in the test's set-up, which now awaits every set. Seeds 7 to 36 then passed the whole test.

@@ -66,7 +66,7 @@ class FailoverCostTest extends Incident {
         costs.assertAll();
     }
 
-    /** One seed in about fifteen has a much dearer loss of a site. So this holds the median of five, to bounds that are closer. */
+    /** About one seed in fifteen has a dearer loss of a site. So this holds the median of five, to bounds that are closer. */
     @Test
     void withWitnesses() {
         var quiet = new ArrayList<Long>();
