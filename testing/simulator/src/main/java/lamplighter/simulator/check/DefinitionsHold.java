@@ -343,39 +343,17 @@ final class DefinitionsHold extends Checker {
         return List.copyOf(possible);
     }
 
-    /** A rollback takes an earlier version's keys, but leaves those of the volume as they are, which may be a fallback's. */
+    /** A rollback takes an earlier version's keys, but leaves those of the volume as they are. */
     private boolean isRollback(AppRow app, List<Definition> bases, Definition next) {
         Predicate<String> ofVolume = Set.of(VolumeKeys.FOLDERS, VolumeKeys.SIZE, VolumeKeys.LAZY)::contains;
         BiPredicate<Map<String, String>, Predicate<String>> agreesOn =
                 (keys, which) -> Maps.filterKeys(keys, which::test).equals(Maps.filterKeys(next.keys(), which::test));
-        boolean hasTheRightKeys =
-                bases.stream().flatMap(base -> standingKeys(app, base)).anyMatch(keys -> agreesOn.test(keys, ofVolume))
-                        && everStored.stream().anyMatch(keys -> agreesOn.test(keys, ofVolume.negate()));
+        boolean hasTheRightKeys = bases.stream().anyMatch(base -> agreesOn.test(base.keys(), ofVolume))
+                && everStored.stream().anyMatch(keys -> agreesOn.test(keys, ofVolume.negate()));
         return mayHaveServed(app, next)
                 && (hasTheRightKeys || history.soundSince() > 0)
                 && asked.getOrDefault(app.name(), List.of()).stream()
                         .anyMatch(command -> command.verb() == Verb.ROLLBACK);
-    }
-
-    /** If a start with provisional folders has failed, the app runs without them, with the larger quota (rule 30). */
-    private Stream<Map<String, String>> standingKeys(AppRow app, Definition base) {
-        Lineage lineage = Objects.requireNonNull(lineages.get(app.id()));
-        var failed = new ArrayList<>(neverReady.getOrDefault(app.id(), List.of()));
-        Maps.filterKeys(unfetched, where -> where.app().equals(app.id()))
-                .values()
-                .forEach(versions -> versions.forEach(one -> failed.add(one.definition())));
-        boolean fellBack = base.foldersAreProvisional()
-                && lineage.lastServed < base.version()
-                && (Release.of(base) == Release.MISSING || failed.stream().anyMatch(base::startsAs));
-        return Stream.concat(
-                Stream.of(base.keys()),
-                lineage.from(Definition.NONE).stream()
-                        .filter(served -> fellBack && served.version() == lineage.lastServed)
-                        .map(served -> served.volumeBytes() < base.volumeBytes()
-                                ? served.with(
-                                        0, Map.of(VolumeKeys.SIZE, base.keys().getOrDefault(VolumeKeys.SIZE, "")))
-                                : served)
-                        .map(Definition::keys));
     }
 
     private void advance(Lineage lineage, Versions versions) {
