@@ -95,10 +95,11 @@ With the restored checks, 500 fresh small seeds from 865000000 and 300 of `files
 | The same, by the agent's lease | Agreed | That is the lease by which the product counts a failed start. |
 | The same, an app whose own move is ordered | Agreed | Its neighbours are judged as before. |
 | `DefinitionsHold`, a job's deploy and unread folders | Agreed | Each accepts one more right outcome of a command that was given. It still does not judge whether a set should have made its folders provisional. |
+| `DefinitionsHold`, a rollback after a fallback | **Too loose; restored** | It was made to accept a rollback that drops `volume=`, for seeds 770101232 and 770102125. Those showed [a bug](bugs/seed-770101232-rollback-drops-the-volume-key.md), which is fixed. `VolumeKeysTest` had demanded that bug, and is now right. |
 | `EditsHold` | New | Campaigns take snapshots, but restore none. Only scripted tests do. |
 | `KeeperFault.HEAD_GOES_MISSING` | Agreed | It put an old head over newer saves, which is another fault than the one that it names. |
 | `HeirsTest` | Stricter | More claimers die, under the same limits. |
-| `JobsTest`, `JobTest`, `ArchiveIT`, `LastSaveTest`, `FullVolumeTest`, `VolumeEditsTest`, `ArchivedObjectTest`, `LateSaveTest`, `LateWritesIT`, `NetworkLeftoversIT` | Stricter | They demand what used to be expected to fail, or what a bug prevented. |
+| `JobsTest`, `JobTest`, `LastSaveTest`, `FullVolumeTest`, `VolumeEditsTest`, `ArchivedObjectTest`, `LateSaveTest`, `LateWritesIT`, `NetworkLeftoversIT` | Stricter | They demand what used to be expected to fail, or what a bug prevented. |
 | `PreparedTakersTest`, `HarmfulImagesTest`, `BoundedHoldsTest`, the keeper's `FaultsTest` | As strict | Their set-up changed, and no assertion did. The test of a split watches for longer. |
 | `TerminationTest`, `DeliveryTest` | Stricter | The old expected failures pass as rows. The sidecar's row needs an app that listens, so a sidecar beside one that does not is no longer tried. |
 | `UploadTest` | **Looser,** as the product is | A slow stream that answers a small upload no longer learns that its visitor has left. |
