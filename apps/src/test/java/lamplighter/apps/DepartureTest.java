@@ -79,7 +79,7 @@ class DepartureTest {
         assertThat(visit(web)).isEqualTo(SERVED);
         web.visitEvery(1);
 
-        box.pass(box.apps.stopDeadline().timeLeft().toSeconds() - 12);
+        box.pass((double) box.apps.stopDeadline().timeLeft().toSeconds() - 12);
 
         assertThat(box.awake()).isEmpty();
     }
@@ -95,7 +95,7 @@ class DepartureTest {
         web.stopTime = ofSeconds(110);
         web.visitEvery(1);
 
-        box.pass(box.apps.stopDeadline().timeLeft().toSeconds());
+        box.pass((double) box.apps.stopDeadline().timeLeft().toSeconds());
 
         assertThat(box.awake()).isEmpty();
     }
