@@ -40,7 +40,8 @@ final class NeighboursServe extends Checker {
                 || agent.apps().awake().stream().anyMatch(run -> run.app().equals(app))) {
             return;
         }
-        long since = was != null && was.tenure() == tenure && now() - was.last() < LONGEST_GAP ? was.since() : now();
+        long since =
+                was != null && was.tenure().equals(tenure) && now() - was.last() < LONGEST_GAP ? was.since() : now();
         if (now() - since > LONGEST_HOLD) {
             throw broken("%s has held the visitors of %s for %s, though it has stopped and has nothing to save"
                     .formatted(agent.machine(), app, Duration.ofNanos(now() - since)));
