@@ -12,7 +12,7 @@ import lamplighter.protocol.kernel.Json;
 /** A request that failed, in the registry's own words where it gave some. */
 final class Refusal extends IOException {
     private static final long serialVersionUID = 1;
-    private static final int MOST_JSON_BYTES = 128 << 10;
+    static final int MOST_JSON_BYTES = 128 << 10;
     private static final int MOST_CHARS = 200;
 
     final transient Reply reply;

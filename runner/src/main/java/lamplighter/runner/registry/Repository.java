@@ -154,18 +154,25 @@ public final class Repository {
         Endpoint good = lastGood;
         left.sort(Comparator.comparing((Endpoint endpoint) -> !endpoint.equals(good))
                 .thenComparing(endpoint -> silent.contains(endpoint.host())));
+        // Once bytes from several endpoints have proved wrong, each is judged by its own.
+        boolean mayMix = true;
+        Endpoint last = null;
         for (boolean isFirstRound = true; ; isFirstRound = false) {
             Later soonest = null;
             for (Endpoint endpoint : List.copyOf(left)) {
                 transfer.hasOthersToAsk = isFirstRound && !endpoint.equals(left.getLast());
+                if (!mayMix && !endpoint.equals(last)) {
+                    Files.deleteIfExists(transfer.file);
+                }
+                last = endpoint;
                 try {
-                    boolean wasBegun =
-                            transfer.resumes && transfer.file.toFile().length() > 0;
+                    boolean mayBeMixed =
+                            mayMix && transfer.resumes && transfer.file.toFile().length() > 0;
                     getFrom(endpoint, path, transfer, watch);
-                    if (endpoints.size() > 1 && (left.size() > 1 || wasBegun) && !isAsAsked(path, transfer, watch)) {
+                    if (endpoints.size() > 1 && (left.size() > 1 || mayBeMixed) && !isAsAsked(path, transfer, watch)) {
                         Files.deleteIfExists(transfer.file);
-                        // Its start may have come from another endpoint.
-                        throw wasBegun
+                        mayMix &= !mayBeMixed;
+                        throw mayBeMixed
                                 ? new Later("its registry sends wrong bytes", Duration.ZERO)
                                 : new IOException("its mirror sends wrong bytes");
                     }
@@ -206,7 +213,8 @@ public final class Repository {
         } else if (Files.notExists(transfer.file)) {
             return false;
         } else if (digestAt < 0) {
-            return Files.readString(transfer.file, ISO_8859_1).contains("\"schemaVersion\"");
+            return Files.size(transfer.file) > Refusal.MOST_JSON_BYTES
+                    || Refusal.smallJson(transfer.file).has("schemaVersion");
         }
         byte[] said = curl.tool()
                 .run(List.of("openssl", "dgst", "-sha256", "-r", transfer.file.toString()), "", TO_HASH, watch);

@@ -1,15 +1,18 @@
 package lamplighter.runner.image;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static lamplighter.protocol.agent.slots.Urgency.WANTED;
 import static lamplighter.runner.image.Workshop.ALL;
 import static lamplighter.runner.image.Workshop.obtain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import lamplighter.runner.process.Program;
@@ -181,6 +184,38 @@ class SignaturesTest {
 
         assertThat(mirror.requests).anyMatch(request -> request.path().contains(kind));
         assertThat(registry.requests).anyMatch(request -> request.path().contains(kind));
+    }
+
+    @Test
+    void soIsOneThatSendsAWrongStartAndCloses() throws IOException {
+        useMirrorOf(registry.host());
+        mirror.handler = request -> {
+            if (request.path().contains("blobs")) {
+                request.out().write("HTTP/1.1 200 \r\nContent-Length: 20\r\n\r\nwrong".getBytes(ISO_8859_1));
+            } else {
+                request.serve();
+            }
+        };
+
+        assertTimeoutPreemptively(Duration.ofMinutes(2), () -> obtain(fetcher, registry.ref("shop", "dev"), WANTED));
+
+        assertThat(registry.requests).anyMatch(request -> request.start() > 0).hasSizeLessThan(20);
+    }
+
+    @Test
+    void andOneWhoseManifestIsCutShort() throws IOException {
+        useMirrorOf(registry.host());
+        mirror.handler = request -> {
+            if (request.path().endsWith("/dev")) {
+                request.reply(200, "{\"schemaVersion\": 2, \"config\": {");
+            } else {
+                request.serve();
+            }
+        };
+
+        obtain(fetcher, registry.ref("shop", "dev"), WANTED);
+
+        assertThat(registry.requests).anyMatch(request -> request.path().endsWith("/dev"));
     }
 
     private void assertIsRefused(String tag, String words) {
