@@ -91,7 +91,12 @@ final class Job {
 
     /** Whether a run of that version, which has not listened, is done if it exits with status 0. One that has served may have done so. */
     boolean mayFinish(Definition version) {
-        return mayBe(version) || (isScheduled(version) && versions.hasServed(version));
+        return mayBe(version) || (isScheduled(version) && versions.hasServed(version)) || mayBeAgain(version);
+    }
+
+    /** A rollback takes no keys, so it could not say with {@code job-timeout} that it returns to a job. */
+    private boolean mayBeAgain(Definition version) {
+        return isScheduled(version) && versions.goesBack(version);
     }
 
     private static boolean isScheduled(Definition version) {
@@ -178,7 +183,7 @@ final class Job {
             record(nextTry(run.definition()).ended(how, 0, null));
         } else if (how == Status.LISTENED) {
             listensAs(run.definition());
-        } else if (wasServer() && mayBe(run.definition())) {
+        } else if (wasServer() && (mayBe(run.definition()) || mayBeAgain(run.definition()))) {
             recordBetweenTimes(Status.SUCCEEDED, run.definition());
         }
         due = null;

@@ -80,6 +80,14 @@ final class NextVersion {
         return given().served().stream().anyMatch(one -> one.version() == version.version());
     }
 
+    /** Whether it starts as an earlier version than the present one did, as after a rollback. */
+    boolean goesBack(Definition version) {
+        List<Definition> served = given().served();
+        return !hasServed(version)
+                && served.stream().anyMatch(version::startsAs)
+                && !served.getFirst().startsAs(version);
+    }
+
     /** The last version that has served by a run of its own. A later one that starts alike counts as served with no run, as does no definition. */
     Optional<Definition> lastProven() {
         List<Definition> served = given().served();

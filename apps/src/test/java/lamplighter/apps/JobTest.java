@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import lamplighter.apps.AppRun.Exit;
 import lamplighter.apps.TestBox.TestApp;
+import lamplighter.protocol.agent.slots.AppTenure;
 import lamplighter.protocol.agent.slots.DeployFailure;
 import lamplighter.protocol.agent.slots.NextRun;
 import lamplighter.protocol.agent.slots.Want;
@@ -399,6 +400,25 @@ class JobTest {
 
         assertThat(verdicts).containsExactly(Optional.of(DeployFailure.ofVersion("it exited")));
         assertThat(job.answers).containsExactly("200 from version 1", "200 from version 1");
+    }
+
+    @Test
+    void aRollbackToAJobThatDoesSoSucceeds() {
+        var verdicts = new ArrayList<Optional<DeployFailure>>();
+        Definition asJob = definition(1, "schedule", "0 * * * *", "image", "deaf");
+        job.definition = definition(2, "schedule", "0 * * * *");
+        job.reads = reply -> reply.accept(
+                new AppTenure.State.Known(null, job.definition, null, null, List.of(job.definition, asJob)));
+        job.visit();
+        box.pass(2);
+
+        box.apps.deploy(job, definition(3, "schedule", "0 * * * *", "image", "deaf"), verdicts::add);
+        box.pass(5);
+        job.run().exit(Exit.CLEAN);
+        box.pass(5);
+
+        assertThat(verdicts).containsExactly(Optional.empty());
+        assertThat(job.job.wasServer()).isFalse();
     }
 
     @Test
