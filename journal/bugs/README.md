@@ -8,18 +8,18 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | subject | open | limits | closed |
 |---|---|---|---|
 | [Tests and tools](#tests-and-tools) | 0 | 0 | 37 |
-| [Volumes](#volumes) | 1 | 2 | 52 |
+| [Volumes](#volumes) | 1 | 2 | 55 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
 | [Witnesses and outages](#witnesses-and-outages) | 9 | 1 | 48 |
-| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 1 | 0 | 46 |
+| [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 1 | 0 | 47 |
 | [Backups and damage](#backups-and-damage) | 2 | 7 | 103 |
-| [Images and containers](#images-and-containers) | 4 | 0 | 61 |
-| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 0 | 0 | 46 |
-| [HTTP](#http) | 4 | 3 | 60 |
-| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 87 |
-| [Stores](#stores) | 1 | 3 | 24 |
-| [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 54 |
-| [Placement and starts](#placement-and-starts) | 8 | 0 | 66 |
+| [Images and containers](#images-and-containers) | 4 | 0 | 64 |
+| [Deploys, jobs and secrets](#deploys-jobs-and-secrets) | 0 | 0 | 49 |
+| [HTTP](#http) | 4 | 3 | 61 |
+| [Hostnames, commands and the API](#hostnames-commands-and-the-api) | 2 | 1 | 88 |
+| [Stores](#stores) | 1 | 3 | 23 |
+| [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 56 |
+| [Placement and starts](#placement-and-starts) | 9 | 0 | 67 |
 | [Leases and failover](#leases-and-failover) | 12 | 2 | 70 |
 
 ## Tests and tools
@@ -91,6 +91,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A stop killed an app that was saving to its volume](deploy-kills-redis-as-it-saves.md)
 - [A `VOLUME` with dots, or behind a link, was dropped in silence](dotted-volume-is-dropped.md)
 - [An early run gave up on its database unseen, and then served without it](early-run-gives-up-unseen.md)
+- [Errors about a `volume-bucket` blamed the cluster's bucket](errors-do-not-name-the-volume-bucket.md)
 - [A failed deploy filled the volume, or spoilt the next deploy](failed-deploy-fills-the-volume.md)
 - [Writing a large index killed the keeper](flattening-an-index-kills-the-keeper.md)
 - [A restore into another bucket replaced the source's volumes](going-back-after-a-restore-elsewhere-loses-files.md)
@@ -114,8 +115,10 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An orphaned volume was hidden, and then deleted](orphan-is-hidden-and-then-deleted.md)
 - [An outage cut an acknowledged upload, to an app with a volume or after an upgrade](outage-cuts-an-acknowledged-upload-to-a-volume.md)
 - [A move dropped a volume's last save](outage-in-a-move-drops-the-last-save.md)
+- [A repeated `restore --app` named the wrong snapshot as the volume from before](repeated-restore-names-the-wrong-undo.md)
 - [A restore needed the volume bucket that had been lost](restore-needs-the-lost-volume-bucket.md)
 - [Over a slow link, a restore of volumes hardly advanced](restore-over-a-slow-link-never-ends.md)
+- [A rollback dropped a `volume=` that had been set](seed-770101232-rollback-drops-the-volume-key.md)
 - [An app that kept logging and sending over TCP outlasted its stop timeout](sender-over-tcp-outlasts-its-stop.md)
 - [A keeper that was short of memory refused even small volumes](short-keeper-refuses-small-volumes.md)
 - [A lapse killed an app that waited for its volume](short-outage-kills-an-app-that-writes.md)
@@ -298,6 +301,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A box of 0.7.0 that started after a newer one made the machine a router](old-box-beside-a-new-one-makes-a-router.md)
 - [An image that 0.7.0 unpacked lost a nested folder that a link leads out](old-image-loses-a-linked-folder.md)
 - [Seed 82000038: `restore` gives up beside `cluster move`](seed-82000038-restore-gives-up-beside-a-cluster-move.md)
+- [In format 4, a set started a half-restored app that had no definition](set-starts-a-half-restored-undefined-app.md)
 - [A slow read during `cluster upgrade` marked the bucket as a copy](slow-read-in-a-raise-makes-the-bucket-a-copy.md)
 - [After an upgrade in place, the last app to stop lost its last save](upgrade-drops-the-last-save.md)
 
@@ -479,6 +483,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A dead mirror kept signed images from starting](dead-mirror-refuses-signed-images.md)
 - [A fetch outlived its app](fetch-outlives-its-app.md)
 - [A first image that was over the quota spoilt the mended one](first-image-over-the-quota-spoils-the-mended-one.md)
+- [A mirror that hung was awaited at every step](hanging-mirror-is-awaited-at-every-step.md)
 - [An image could take the box's memory, or evict every unused image](image-takes-the-memory-or-the-inodes.md)
 - [A known digest opened a neighbour's private layer](known-digest-opens-a-private-layer.md)
 - [A link that came up after a container box made its machine a router](later-link-makes-the-machine-a-router.md)
@@ -486,8 +491,10 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [An app ran with other files than its layer has](layer-shows-other-files.md)
 - [A long partition leaves a container's busy sessions open for good](long-partition-leaves-sessions-for-good.md)
 - [The box refused images that skopeo gets past or through a mirror](mirror-that-the-box-cannot-use.md)
+- [A mirror that sent wrong bytes kept apps dark](mirror-with-wrong-bytes-darkens-an-app.md)
 - [The kernel's cache of names was billed as a container's memory](name-cache-is-billed-as-memory.md)
 - [One container's unanswered lookups broke its neighbours' DNS](neighbours-lookups-break-dns.md)
+- [One repository's 429 held back every image of its registry](one-repositorys-429-holds-its-whole-host.md)
 - [A container's program with the file capability NET_RAW could not start](program-marked-net-raw-cannot-start.md)
 - [A registry's renewed password was ignored for ten minutes](renewed-login-is-ignored.md)
 - [An app whose save is late moves to a box that lacks its image (fixed)](seed-770100710-late-save-hides-an-app-from-its-taker.md)
@@ -543,6 +550,9 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A fallback ran without its own folder](fallback-runs-without-its-folder.md)
 - [A job that had finished ran again after a move or a drain](job-runs-again-after-a-move.md)
 - [A job ran for a time that it should have skipped](move-runs-a-time-that-was-skipped.md)
+- [A rollback ended a deploy's job, and said that it had left the app alone](refused-rollback-ends-a-deploys-job.md)
+- [A job could not be rolled back to, once a later version had listened](rollback-to-a-job-leaves-a-server.md)
+- [A scheduled server's new version was taken for a job](scheduled-server-keeps-a-failed-versions-writes.md)
 - [Seed 6100295: a run returns beside an unconfirmed set](seed-6100295-run-returns-beside-an-unconfirmed-set.md)
 - [A server that was given a schedule was taken for a job](server-with-a-schedule-is-taken-for-a-job.md)
 - [A server with a schedule kept a failed version's writes](server-with-a-schedule-keeps-failed-writes.md)
@@ -625,6 +635,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A reply overtook stores into a mapped file](reply-overtakes-a-mapped-store.md)
 - [A start no longer counted against the reply timeout](reply-timeout.md)
 - [Over a slow link, nothing was ever saved](slow-link-saves-nothing.md)
+- [One app's one-byte chunks held its neighbours' requests](tiny-chunks-starve-the-neighbours.md)
 
 ## Hostnames, commands and the API
 
@@ -718,6 +729,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [`apps exec` for a rehearsal ran in the real fleet](exec-for-a-rehearsal-runs-in-the-real-fleet.md)
 - [A command of `apps exec` is killed for input that it left unread](exec-is-killed-for-input-that-it-left.md)
 - [`apps exec` loses a variable to a flag of its command](exec-loses-a-variable-to-its-commands-flag.md)
+- [`apps exec` missed that its call was cut off](exec-misses-its-cut.md)
 - [`apps exec` of a missing program looks like a call that was cut off](exec-of-a-typo-looks-cut-off.md)
 - [One export of a deep folder ran the edge out of heap](export-of-a-deep-folder-kills-the-edge.md)
 - [An import failed for the loss that it cured (fixed)](import-fails-for-the-loss-that-it-cures.md)
@@ -762,7 +774,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K85: two `up` that start together may share a store](K85-two-local-fleets-share-a-store.md)
 - [N14: a store that had fallen behind was buried under handshakes](N14-slow-store-is-buried-under-handshakes.md)
 - [An app waited for ever for an object that the store had archived](archived-object-is-awaited-for-ever.md)
-- [A mirror that sent wrong bytes kept apps dark](mirror-with-wrong-bytes-darkens-an-app.md)
 - [A save could hold a later store into a mapping without an earlier one](save-tears-unconfirmed-stores.md)
 - [Seed 93108172: a store's old disk is served, because it has another cluster id (fixed)](seed-93108172-old-disk-has-another-id.md)
 
@@ -832,11 +843,13 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K66: a new guard is given up while it warms up](K66-new-guard-is-given-up-as-it-warms-up.md)
 - [N18: `GuardIT` failed now and then, and an agent that had lost its guard could wait for ever](N18-guardit-fails-now-and-then.md)
 - [X19: the start of an app showed the proxy's password](X19-spawn-helper-shows-the-proxy.md)
+- [A stopping box killed the neighbours of a late save with no SIGTERM](late-save-kills-a-neighbour.md)
 - [Nested processes with many open files stalled the guard](nested-processes-stall-the-guard.md)
 - [A process's name killed the guard](process-name-kills-the-box.md)
 - [A repair did not end a failing app's pause](restored-app-is-still-refused.md)
 - [A late box wrote its beat over the frozen one in a move](seed-93004222-beat-thaws-in-the-source.md)
 - [A binding that the target lost was copied again from the source](seed-93106238-lost-binding-is-copied-again.md)
+- [A box that shut down logged "no sandbox could be made"](shutdown-logs-no-sandbox.md)
 
 ## Placement and starts
 
@@ -850,6 +863,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N16: a slow harmful app is never held back (narrowed)](N16-slow-harmful-app-is-never-held-back.md)
 - [N27: after a lost site, apps that would just fit are refused (open)](N27-apps-that-would-just-fit-are-refused.md)
 - [A box whose agent is the bottleneck refuses late (open)](overloaded-agent-refuses-late.md)
+- [A nearly full fleet keeps moving its apps (open)](seed-880200082-full-fleet-keeps-moving-apps.md)
 
 **Closed**
 
@@ -913,12 +927,13 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [N15: a storm of wakes on shared cores never ends](N15-wake-storm-collapses.md)
 - [X7: a repeated restart or move acted twice](X7-repeated-restart-acts-twice.md)
 - [The SQLite example's prepare step held up a drain](example-prepare-holds-a-drain.md)
+- [A late last save kept a neighbour dark](late-save-darkens-a-neighbour.md)
 - [A late last save held its app's visitors without end](late-save-holds-visitors-for-ever.md)
 - [The logs hide a gap after a change of pool](logs-hide-a-gap-after-a-change-of-pool.md)
 - [A moved app's start starved among busy apps (fixed)](moved-app-starves-among-busy-ones.md)
 - [A pending move cost an orphan its early run](pending-move-costs-the-early-run.md)
+- [A request that met a second move waited only 10 s for room](second-move-shortens-the-hold.md)
 - [A warden that slept doubts a dead box's beat after a move (fixed)](seed-92003490-sleeper-doubts-a-beat-after-a-move.md)
-- [A nearly full fleet keeps moving its apps (open)](seed-880200082-full-fleet-keeps-moving-apps.md)
 
 ## Leases and failover
 
