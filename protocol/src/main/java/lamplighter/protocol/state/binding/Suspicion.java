@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * held back on weak evidence --after a while--> suspect
  * held back firmly --after a pause--> retried --it runs for five minutes--> free
  *                                     retried --its box dies--> held back firmly, for a longer pause
- * any --the slot's {@link Toll} is too high--> held back firmly
+ * any --the slot's {@link Toll} points to it alone--> held back firmly
  * </pre>
  *
  * Two deaths make no suspect of an app that only {@linkplain DeathChain#showsNoPatternIn travelled along}.
@@ -112,12 +112,16 @@ public record Suspicion(
             return Spans.ofSeconds(Math.min(Spans.seconds(LONGEST_PAUSE), growth * Spans.seconds(FIRST_PAUSE)));
         }
 
-        /** All its retrials together keep one box down at most, and the first takes no fleet's last box for good. */
+        /**
+         * All its retrials together keep one box down at most, and the first takes no fleet's last box for good. But no trial stands
+         * behind a {@link Toll}'s hold, so that one waits for no box.
+         */
         boolean mayBeRetried(Roster roster, StoreTime now) {
             if (roster.format() < Format.V4 || now.since(since()).abs().compareTo(pause()) < 0) {
                 return false;
             }
-            return (relapse == null && roster.members().size() > 1)
+            return chain.endsSlowly()
+                    || (relapse == null && roster.members().size() > 1)
                     || lastDeath().isMadeUpFor(roster);
         }
 
@@ -291,15 +295,13 @@ public record Suspicion(
         }
         Toll before = requireNonNullElse(toll, Toll.NONE);
         Toll after = before.then(gone, roster);
-        next = next.withToll(after);
-        if (after.condemns(before.apps().size(), roster)) {
-            for (Map.Entry<AppId, String> app : before.apps().entrySet()) {
-                if (!retried.containsKey(app.getKey())) {
-                    next = next.holding(app.getKey(), after.holdOf(app.getValue()));
-                }
-            }
+        if (!after.condemns(before.apps().size(), roster)
+                || retried.containsKey(before.apps().firstKey())) {
+            return next.withToll(after);
         }
-        return next;
+        Map.Entry<AppId, String> app = before.apps().firstEntry();
+        return next.withToll(after.withHoldOf(app.getKey()))
+                .holding(app.getKey(), after.holdOf(app.getKey(), app.getValue()));
     }
 
     private Suspicion judged(@Nullable Departure gone, Roster roster, StoreTime now) {

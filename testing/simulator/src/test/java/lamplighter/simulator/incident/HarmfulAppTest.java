@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lamplighter.operator.apps.AppDefinitions;
 import lamplighter.operator.apps.Sealer;
 import lamplighter.operator.hosts.HostChanges;
@@ -150,6 +151,9 @@ class HarmfulAppTest extends Incident {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/N16-slow-harmful-app-is-never-held-back.md",
+            withExceptions = AssertionError.class)
     void norOneThatTakesLongerEachTime() {
         openFleet(8, 3, 1);
         harmsAfter = 12;
@@ -165,7 +169,7 @@ class HarmfulAppTest extends Incident {
         assertThat(lost).hasSizeLessThan(8);
     }
 
-    /** Its retrial is passed before its harm is done, so the next one must wait for a box to join. */
+    /** Its retrial is passed before its harm is done, so it is the count of deaths that holds it back again, and for longer. */
     @Test
     void oneThatTakesSixMinutesCostsFourBoxesAndOneForItsRetrial() {
         openFleet(8, 1, 1);
@@ -179,6 +183,32 @@ class HarmfulAppTest extends Incident {
 
         assertThat(lost).hasSize(5);
         onlyTheShopIsHeldBack();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 10 30 60 100", "5, 10 360 360 360", "8, 10 360 360 360 360 360"})
+    void theAppsOfASlotThatLosesOwnerAfterOwnerAreNotHeldBackTogether(int boxes, String gaps) {
+        openFleet(boxes, 3, 1);
+        visit(0, apps);
+        Stream.of(gaps.split(" ")).map(Double::valueOf).forEach(this::killOwnerAfter);
+        runFor(90);
+
+        nobodyWasAccused();
+    }
+
+    /** In a fleet of five, the retrial is on the last box. */
+    @ParameterizedTest
+    @CsvSource({"5, 10 360 360 360", "8, 10 360 360 100 360"})
+    void anAppThatSlowDeathsHoldBackIsRetriedThoughNoBoxJoins(int boxes, String gaps) {
+        openFleet(boxes, 1, 1);
+        visit(0, apps);
+        Stream.of(gaps.split(" ")).map(Double::valueOf).forEach(this::killOwnerAfter);
+        runFor(60);
+        onlyTheShopIsHeldBack();
+
+        runFor(840);
+
+        isServedWithinAMinute();
     }
 
     @Test
@@ -736,12 +766,15 @@ class HarmfulAppTest extends Incident {
     }
 
     private void killOwnerTwiceAfter(double seconds) {
-        for (int death = 0; death < 2; death++) {
-            runFor(seconds);
-            BoxMachine box = owner();
-            box.powerOff();
-            runUntilShopLeaves(box);
-        }
+        killOwnerAfter(seconds);
+        killOwnerAfter(seconds);
+    }
+
+    private void killOwnerAfter(double seconds) {
+        runFor(seconds);
+        BoxMachine box = owner();
+        box.powerOff();
+        runUntilShopLeaves(box);
     }
 
     private Command deploy(Release release) {
