@@ -115,7 +115,7 @@ Boxes lost, of eight, in the simulator with five seeds each. The app is set off 
 | the same | 40 s | 5 | 6 | 6 |
 | the same | 5 to 90 s, at random | 5 to **8** | 6 to **8** | 6 to **8** |
 
-The last row is older than the rule, and [a count of deaths](bugs/N16-slow-harmful-app-is-never-held-back.md) now ends it at six. With one planned move after the second death, a lone app cost eight boxes, and now four at most.
+The last row is [open](bugs/N16-slow-harmful-app-is-never-held-back.md), and older than the rule. With one planned move after the second death, a lone app cost eight boxes, and now four at most.
 Letting no turn count beside any traveller was not built: by reading, a harmful new version in a shared slot would cost a fourth box.
 
 ## Left open
@@ -123,5 +123,5 @@ Letting no turn count beside any traveller was not built: by reading, a harmful 
 - An innocent app is held back for good if its box is killed three times in the same way, twice at the same few seconds after its start; or four times, each during its trial.
 - An app is held back without having run if two boxes in a row die between storing its turn and starting it.
 - Two harmful apps at once in a small fleet explain each other's deaths, and neither is held back. So does one in a fleet that is losing many boxes anyway, until its chain is long.
-- An app that takes over five minutes to do its harm makes no chain. Only that count stops it, and only while no box joins.
+- An app that takes over five minutes to do its harm makes no chain. Only [a count of deaths](bugs/N16-slow-harmful-app-is-never-held-back.md) holds it back, and only while no box joins and no other app of its slot runs beside it.
 - Seeds 7004262 and 7011426 at fc99ff36 hold back an app that ran on one dead owner, and on none, even with the rules above. They are not traced; the guess that stands in for a lost beat may be the cause.
