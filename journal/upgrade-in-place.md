@@ -36,7 +36,7 @@ None of these was built.
 | `SO_REUSEPORT` | Connections in the old socket's queue are reset when it closes. |
 | The retired process forwards commits | If it is paused, the app tries again through the new one, and the stale commit then lands on top. |
 | Handing the guard's runs to a new guard | They are its children, tied to it by pipes and by signals on its death. That is what lets the kernel stop them. Two guards side by side would each believe the images and the memory theirs. So the guard is replaced only when it has no run. |
-| Carrying witness terms over | With a lease of 1 s, the pause, the edges' new links and a first vouch would have to fit in about half a second. A miss cuts every WebSocket. It was [built later](bugs/K96-box-has-no-witnesses-in-an-upgrade.md), with a longer lease. |
+| Carrying witness terms over | With a lease of 1 s, the pause, the edges' new links and a first vouch would have to fit in about half a second. A miss cuts every WebSocket. It was [built later with a longer lease, and undone](bugs/K96-box-has-no-witnesses-in-an-upgrade.md) for that reason. |
 | Upgrading during a ride | It needs the unsettled beat, the terms, the roster and the edges' keys in the state. The box says that the bucket is away instead. An edge with `--data` does upgrade then. |
 
 ## The first process

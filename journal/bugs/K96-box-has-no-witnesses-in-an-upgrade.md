@@ -1,20 +1,22 @@
-# K96: a box has no witnesses while it is upgraded in place (fixed in format 5)
+# K96: a box has no witnesses while it is upgraded in place (open)
 
 **Found by** [an outside record of volumes](../outside-record-of-volumes.md). With witnesses, a box that was lost within a second of an upgrade took 22 to 28 s to replace. The simulator gives 20.6 s.
 
-**Cause.** An agent gave its witnesses up before it hands over (`Rest`), so that its successor need take over no term. Until that one has named new witnesses, only the beat's own lease
+**Cause.** An agent gives its witnesses up before it hands over (`Rest`), so that its successor need take over no term. Until that one has named new witnesses, only the beat's own lease
 counts, and with witnesses that is 20 s. The 45 s and the 60 s hold.
 
 **Not built: stating the usual 7.2 s meanwhile.** A death would then cost 13 s less, but a longer outage that began in the same moment would freeze the box's apps up to 13 s sooner.
 In [the year of events](../../docs/performance.md#a-year), a box meets about 25 such outages for each half of a death.
 
-**Fix.** The agent first names a term with twice the short lease, up to 5 s, and hands that over with its witnesses' last answers (`Vouching`). The next agent obeys it, can ride on it, and then names a usual one.
-It still gives its witnesses up if one of them is lost or has changed seats just then, and before format 5, where the next agent may be of a release that would ignore the term.
+**Built and undone: handing the term over** (fa1afab5). The agent named a term with twice the short lease, up to 5 s, and passed it on with its witnesses' last answers.
+The model held, and in the simulator the box was replaced in under 3 s at 10 seeds of 12.
 
-In `upgrade.pml` a sealed box never serves, in 45,509 states, and one does without `INHERITING_THE_TERM`. In the simulator, with a short lease of 1 s, the box is replaced in under 3 s at 10 seeds of 12.
-In the one traced of the other two it died as a beat landed of which no witness had heard, which costs any box up to a second more.
+It lost because it broke upgrades that met no fault. An independent test (`witnessed-upgrades`) put a box with `witness-lease=1s` at a round trip of 250 ms from its three edges, on a loaded machine.
+The guard froze the apps 0.7 to 1.0 s after the take-over, and a WebSocket was cut in 7 upgrades of 9. Boxes that gave their witnesses up cut none in 5.
+The age of the last answers, the pause, the edges' new links and a first vouch all had to fit in a term that took no account of distance.
+At 150 ms nothing froze, but in 3 upgrades of 4 the new agent gave its witnesses up anyway, since it counted requests for which it had no link yet as unanswered.
+With the change undone, the script cut none in 5 upgrades.
 
-**Cost.** A hand-over may stand still for half of what the lease has left. That was about 2.3 s, and is now about 1.7 s by default, or 0.8 s with `witness-lease=1s`. These are reckoned, not measured.
-A box that then stalls for the whole of the longer term is sealed, as any witnessed box is after one short lease. Before, it was only frozen.
+**A fix** must size the term by the measured round trip, stand down when that is too long, and count no request that had no link. It must be tried with real processes: in the simulator, the undone build lapsed at no round trip from 150 to 1,000 ms.
 
-**Tests.** `aWitnessedBoxThatIsLostAsItIsUpgradedIsReplacedAsSoonAsAnyOther` in `KnownGapsTest` failed before. `UpgradeInPlaceTest` has an outage, and a box that is cut off, at the moment of the hand-over.
+**Test.** `aWitnessedBoxThatIsLostAsItIsUpgradedIsReplacedAsSoonAsAnyOther` in `KnownGapsTest`, expected to fail.

@@ -4,8 +4,6 @@
  * Either process may die at any step, or stall there for ever, and the old one may give up at any moment. Beats state leases of any
  * length, and land late. The retired process lets replies leave for as long as the new one last told it.
  *
- * The new process goes on with a term that it is given. That a later term covers what was promised is left to lease.pml.
- *
  * As in lease.pml no step is forced, and instants are kept as ticks left. testing/models/check sets the size:
  *   HIGH  the longest lease that a beat may state, in ticks
  */
@@ -48,13 +46,9 @@ bool sealed;
 #ifdef WITHOUT_STANDING_DOWN
 #define stoodDown true
 #else
-#define stoodDown (!acknowledgedWitnessed || knowsTerms)
+#define stoodDown (!acknowledgedWitnessed)
 #endif
 bool acknowledgedWitnessed;
-bool savedWitnessed;
-
-/* Whether the new process can take a term over. In format 5 each can. */
-bool knowsTerms;
 
 inline send(p, lease, witnessed) {
   sending[p] = true;
@@ -68,7 +62,7 @@ inline beats(p) {
   if
   :: phase[p] == ACTING && !sending[p] -> send(p, 1, false)
   :: phase[p] == ACTING && !sending[p] -> send(p, HIGH, false)
-  :: phase[p] == ACTING && !sending[p] && (p == OLD || obeysWitnesses[p]) -> send(p, HIGH, true)
+  :: phase[p] == ACTING && !sending[p] && p == OLD -> send(p, HIGH, true)
   :: sending[p] && !landed[p] && !sealed ->
      landed[p] = true; stored = flyingLease[p]; storedWitnessed = flyingWitnessed[p]
   :: phase[p] == ACTING && landed[p] ->
@@ -82,10 +76,6 @@ inline beats(p) {
 
 init {
   d_step { phase[OLD] = ACTING; phase[NEW] = STANDING_BY };
-  if
-  :: knowsTerms = true
-  :: knowsTerms = false
-  fi;
   do
   :: atomic {
        if
@@ -96,7 +86,7 @@ init {
        :: stored == 0 || (storedWitnessed && withdrawn) -> sealed = true
 
        :: phase[OLD] == ACTING && !stateSent && settled && stoodDown ->
-          phase[OLD] = PAUSED; stateSent = true; savedUntil = until[OLD]; savedWitnessed = acknowledgedWitnessed
+          phase[OLD] = PAUSED; stateSent = true; savedUntil = until[OLD]
        :: phase[NEW] == STANDING_BY && stateSent -> phase[NEW] = ACCEPTED
        :: phase[OLD] == PAUSED && phase[NEW] != STANDING_BY -> phase[OLD] = RETIRED; commitSent = true
        /* It gives up. The kill that goes with that may take any time. */
@@ -110,14 +100,10 @@ init {
        :: phase[NEW] == ACCEPTED && commitSent ->
 #endif
           phase[NEW] = ACTING;
-#ifndef WITHOUT_INHERITING_THE_TERM
-          obeysWitnesses[NEW] = knowsTerms && savedWitnessed;
-#endif
 #ifndef WITHOUT_INHERITING_THE_PROMISE
           until[NEW] = savedUntil
 #endif
-       :: phase[OLD] == RETIRED && phase[NEW] == ACTING ->
-          until[OLD] = max(until[OLD], until[NEW]); obeysWitnesses[OLD] = obeysWitnesses[NEW]
+       :: phase[OLD] == RETIRED && phase[NEW] == ACTING -> until[OLD] = max(until[OLD], until[NEW])
        fi;
        assert(!((phase[OLD] == ACTING || phase[OLD] == PAUSED) && phase[NEW] == ACTING));
        assert(!(sealed && (serves(OLD) || serves(NEW))))

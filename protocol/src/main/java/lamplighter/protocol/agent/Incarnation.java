@@ -209,7 +209,7 @@ final class Incarnation {
     String settle() {
         return edgeSessions.standing().untried()
                 ? "the edges have yet to reach it"
-                : requireNonNull(rest).settle(follower.roster().format());
+                : requireNonNull(rest).settle();
     }
 
     void carryOn() {
@@ -244,8 +244,7 @@ final class Incarnation {
                 vouching.threeWitnessesAt(),
                 holdings.leftToOthers(),
                 holdings.formerSlots(),
-                apps.lostWrites(),
-                vouching.save());
+                apps.lostWrites());
     }
 
     /** In place of {@link #start}. */
@@ -254,7 +253,7 @@ final class Incarnation {
         apps.inheritLostWrites(requireNonNullElse(saved.lostWrites(), List.of()));
         follower.revisionClock().restore(saved.revisions());
         beatWriter.restore(saved.beats());
-        vouching.restore(saved.terms(), requireNonNullElse(saved.threeWitnessesAt(), LocalTick.LONG_AGO), saved.term());
+        vouching.restore(saved.terms(), requireNonNullElse(saved.threeWitnessesAt(), LocalTick.LONG_AGO));
         lease.restore(saved.lease());
         var fitness = requireNonNullElse(saved.condition(), Condition.Saved.from(member.state(), context.now()));
         condition.restore(fitness);

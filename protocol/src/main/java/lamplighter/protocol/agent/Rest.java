@@ -7,12 +7,11 @@ import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.lease.Vouching;
 import lamplighter.protocol.agent.slots.Holdings;
 import lamplighter.protocol.kernel.Context;
-import lamplighter.protocol.kernel.Format;
 import lamplighter.protocol.kernel.time.LocalTick;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings an incarnation to a moment at which another agent can carry it on from a few facts: it depends on one term of witnesses at most, no slot
+ * Brings an incarnation to a moment at which another agent can carry it on from a few facts: it depends on no witness, no slot
  * is changing hands, and every write that it has sent is settled. Only that last wait holds anything up.
  */
 final class Rest {
@@ -22,19 +21,18 @@ final class Rest {
     /** The box will stand still for up to half of what its lease has left. */
     private static final Duration LEAST_LEASE = Duration.ofSeconds(1);
 
-    private static final Duration LONGEST_TRY = Duration.ofSeconds(6);
+    private static final Duration LONGEST_STAND_DOWN = Duration.ofSeconds(6);
 
     /** Time enough to name witnesses again. */
-    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_STAND_DOWNS = Duration.ofSeconds(10);
 
     private final Context context;
     private final Lease lease;
     private final BeatWriter beats;
     private final Vouching vouching;
     private final Holdings holdings;
-    private boolean passesTerm;
     private @Nullable LocalTick began;
-    private @Nullable LocalTick preparedAt;
+    private @Nullable LocalTick stoodDownAt;
     private LocalTick nextTry = LocalTick.LONG_AGO;
     private @Nullable CompletableFuture<Void> pagesChecked;
     private LocalTick holdBegan = LocalTick.LONG_AGO;
@@ -47,17 +45,13 @@ final class Rest {
         this.holdings = holdings;
     }
 
-    /**
-     * Takes the next step. Returns what it still waits for, or null.
-     *
-     * @param format the cluster's. Before format 5, the next agent may be of a release that would ignore a term.
-     */
+    /** Takes the next step. Returns what it still waits for, or null. */
     @Nullable
-    String settle(int format) {
+    String settle() {
         if (pagesChecked == null) {
             pagesChecked = holdings.writeBackLostPages(); // The next agent starts with no copies.
         }
-        reviewWitnesses(format);
+        reviewWitnesses();
         String busy = busy();
         if (busy == null && context.elapsed(holdBegan, LONGEST_HOLD.multipliedBy(2))) {
             holdBegan = context.now();
@@ -70,11 +64,11 @@ final class Rest {
         return holds && holdings.isAtRest() && beats.isAtRest() ? null : "the bucket has not answered its writes";
     }
 
-    /** A longer lease, or no witnesses, would make its death known later. So it does that only when rest is near, and not for long. */
-    private void reviewWitnesses(int format) {
-        if (preparedAt != null && vouching.isOn() && context.elapsed(preparedAt, LONGEST_TRY)) {
-            nextTry = context.now().plus(BETWEEN_TRIES);
-            preparedAt = null;
+    /** Without them a box cannot ride out an outage, so it gives them up only when rest is near, and not for long. */
+    private void reviewWitnesses() {
+        if (stoodDownAt != null && vouching.isOn() && context.elapsed(stoodDownAt, LONGEST_STAND_DOWN)) {
+            nextTry = context.now().plus(BETWEEN_STAND_DOWNS);
+            stoodDownAt = null;
             began = null;
         }
         boolean isNear = (holdings.isSteady() && arePagesChecked()) || !vouching.isOn();
@@ -83,18 +77,17 @@ final class Rest {
             beats.beatSoon();
         }
         // Only just after a beat has landed, or an outage may have begun already.
-        if (began != null && preparedAt == null && began.isBefore(beats.lastLanded())) {
-            preparedAt = context.now();
-            passesTerm = format >= Format.V5 && vouching.hasSoundTerm();
+        if (began != null && stoodDownAt == null && began.isBefore(beats.lastLanded())) {
+            stoodDownAt = context.now();
         }
-        vouching.prepareHandOver(preparedAt != null, passesTerm);
+        vouching.standDown(stoodDownAt != null);
     }
 
     void end() {
         pagesChecked = null;
-        preparedAt = null;
+        stoodDownAt = null;
         nextTry = LocalTick.LONG_AGO;
-        vouching.prepareHandOver(false, false);
+        vouching.standDown(false);
         holdings.holdWrites(false);
         began = null;
         holdBegan = LocalTick.LONG_AGO;
@@ -106,7 +99,7 @@ final class Rest {
         } else if (!arePagesChecked() && lease.runsOnBeats()) {
             return "the bucket has not shown that it holds its apps' state";
         } else if (!lease.runsOnBeats()
-                || !vouching.isReadyToHandOver()
+                || !vouching.hasStoodDown()
                 || lease.until().isBefore(context.now().plus(LEAST_LEASE))) {
             return "its beats are not landing";
         }

@@ -5,7 +5,6 @@ import java.util.Map;
 import lamplighter.protocol.agent.lease.BeatWriter;
 import lamplighter.protocol.agent.lease.Lease;
 import lamplighter.protocol.agent.lease.NameClaim;
-import lamplighter.protocol.agent.lease.Vouching;
 import lamplighter.protocol.agent.slots.Holding;
 import lamplighter.protocol.agent.slots.SeenBinding;
 import lamplighter.protocol.kernel.time.LocalTick;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param condition null from 0.6.0, as are those after it
  * @param leftToOthers the slots that it does not claim until their keys pass a test
  * @param formerSlots those whose next claim it has yet to see, with the generations at which they left. Null from 0.7.0.
- * @param term null if the stored beat names no witness
  */
 public record SavedBox(
         String incarnation,
@@ -45,5 +43,4 @@ public record SavedBox(
         @Nullable LocalTick threeWitnessesAt,
         @Nullable List<Integer> leftToOthers,
         @Nullable Map<Integer, Long> formerSlots,
-        @Nullable List<VolumeUse.Loss> lostWrites,
-        Vouching.@Nullable Saved term) {}
+        @Nullable List<VolumeUse.Loss> lostWrites) {}

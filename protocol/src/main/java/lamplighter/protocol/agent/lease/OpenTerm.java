@@ -46,16 +46,6 @@ final class OpenTerm {
         Arrays.setAll(unanswered, i -> seated.get(i).equals(WitnessTerm.VACANT) ? limit : Duration.ZERO);
     }
 
-    /** As an earlier agent had it, with no seat having changed hands. */
-    OpenTerm(WitnessTerm id, List<LocalTick> answers) {
-        this(id);
-        Arrays.setAll(answered, answers::get);
-    }
-
-    List<LocalTick> answers() {
-        return List.of(answered);
-    }
-
     List<String> seated() {
         return seated;
     }

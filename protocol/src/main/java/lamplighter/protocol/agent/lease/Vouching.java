@@ -56,14 +56,6 @@ public final class Vouching {
         void beatSoon();
     }
 
-    /**
-     * The term that the stored beat names, as an agent passes it to its successor.
-     *
-     * @param answers for each seat, when the last request that it answered was sent
-     * @param beatSent when the first copy of that beat was sent
-     */
-    public record Saved(WitnessTerm term, List<LocalTick> answers, long beat, LocalTick beatSent) {}
-
     private record Request(LocalTick due, LocalTick sent) {}
 
     private static final Duration LONGEST_PERIOD = Duration.ofMillis(400);
@@ -71,9 +63,6 @@ public final class Vouching {
 
     /** Enough for a hand-over. The next process can name no witness until what was promised has run out. */
     private static final Duration STOOD_DOWN_HORIZON = Duration.ofSeconds(5);
-
-    /** A term that is handed over has so many short leases, up to that horizon. One is for the pause, and for the edges' new links. */
-    private static final int HAND_OVER_LEASES = 2;
 
     /** A fleet that has had two edges for this long is one of two, whose boxes need only one to serve, and one to prove their end. */
     private static final Duration VACANT_FOR = Duration.ofHours(1);
@@ -86,7 +75,6 @@ public final class Vouching {
     private Settings fleetSettings = Settings.DEFAULT;
     private Settings settings = Settings.DEFAULT;
     private boolean standsDown;
-    private boolean passesTerm;
     private long counter;
     private boolean ticking;
     private Duration period = LONGEST_PERIOD;
@@ -140,14 +128,9 @@ public final class Vouching {
         }
     }
 
-    /**
-     * Makes ready for another process to take over, or ends that.
-     *
-     * @param withTerm whether to pass on a term with a longer lease. If not, it acts as if witnesses were off.
-     */
-    public void prepareHandOver(boolean prepares, boolean withTerm) {
-        standsDown = prepares && !withTerm;
-        passesTerm = prepares && withTerm;
+    /** While it does, it acts as if witnesses were off, so that another process need take over no term. */
+    public void standDown(boolean value) {
+        standsDown = value;
         follow(fleetSettings);
         review();
         beatIfUrgent();
@@ -158,29 +141,8 @@ public final class Vouching {
         return fleetSettings.witness();
     }
 
-    /** Whether one term binds the box, with the witnesses that the stored beat names, and they all answer. */
-    public boolean hasSoundTerm() {
-        OpenTerm term = acknowledged;
-        return term != null
-                && term.equals(chosen)
-                && term.changedLineup() == null
-                && !term.hasLostAWitness()
-                && ridden.stream().allMatch(term::equals);
-    }
-
-    /** Whether {@link #save} has all that binds the box, once no beat is unsettled. */
-    public boolean isReadyToHandOver() {
-        return standsDown
-                ? open().isEmpty()
-                : passesTerm
-                        && hasSoundTerm()
-                        && shortestLease(STOOD_DOWN_HORIZON).compareTo(handOverLease()) >= 0;
-    }
-
-    public @Nullable Saved save() {
-        return acknowledged == null
-                ? null
-                : new Saved(acknowledged.id, acknowledged.answers(), acknowledgedBeat, acknowledgedAt);
+    public boolean hasStoodDown() {
+        return standsDown && open().isEmpty();
     }
 
     /** Terms and requests are numbered from it, so it must never fall within an incarnation. */
@@ -193,14 +155,7 @@ public final class Vouching {
         return threeWitnessesAt;
     }
 
-    public void restore(long earlierCounter, LocalTick hadThreeAt, @Nullable Saved saved) {
-        if (saved != null) {
-            chosen = new OpenTerm(saved.term(), saved.answers());
-            acknowledged = chosen;
-            acknowledgedRide = chosen;
-            acknowledgedBeat = saved.beat();
-            acknowledgedAt = saved.beatSent();
-        }
+    public void restore(long earlierCounter, LocalTick hadThreeAt) {
         counter = Math.max(counter, earlierCounter);
         threeWitnessesAt = hadThreeAt;
     }
@@ -338,10 +293,7 @@ public final class Vouching {
         } else if (acknowledged == null) {
             urgent = canName && !forsaken;
         } else {
-            urgent = !acknowledged.hasQuorum()
-                    || (canName
-                            && chosen != null
-                            && (acknowledged.isOutdatedBy(chosen) || (passesTerm && !chosen.equals(acknowledged))));
+            urgent = !acknowledged.hasQuorum() || (canName && chosen != null && acknowledged.isOutdatedBy(chosen));
         }
         if (urgent && !beating) {
             host.beatSoon();
@@ -461,12 +413,7 @@ public final class Vouching {
     }
 
     private Duration wantedLease() {
-        return shortLease.atLeast(
-                passesTerm ? Spans.max(settings.witnessLease(), handOverLease()) : settings.witnessLease());
-    }
-
-    private Duration handOverLease() {
-        return Spans.min(STOOD_DOWN_HORIZON, settings.witnessLease().multipliedBy(HAND_OVER_LEASES));
+        return shortLease.atLeast(settings.witnessLease());
     }
 
     private List<OpenTerm> open() {

@@ -469,6 +469,7 @@ class KnownGapsTest extends Incident {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/K96-box-has-no-witnesses-in-an-upgrade.md", withExceptions = Gap.class)
     void aWitnessedBoxThatIsLostAsItIsUpgradedIsReplacedAsSoonAsAnyOther() {
         open(6, 3, 1, RIDING.withWitnessLeaseMillis(1000));
         BoxMachine box = owner();

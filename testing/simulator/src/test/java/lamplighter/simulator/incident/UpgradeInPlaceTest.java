@@ -55,33 +55,6 @@ class UpgradeInPlaceTest extends Incident {
     }
 
     @Test
-    void evenOneThatBeginsAsItIsHandedOver() {
-        open(6, 3, 1, RIDING);
-        runFor(10);
-        BoxMachine box = owner();
-        box.agent().upgrade();
-        runUntil(() -> box.agent().upgrades() == 1);
-
-        cutTheBucket();
-        isServedFor(90);
-    }
-
-    @Test
-    void aBoxThatItsWitnessesLoseAsItIsHandedOverStopsBeforeItIsSealed() {
-        open(6, 3, 1, RIDING);
-        runFor(10);
-        BoxMachine box = owner();
-        box.agent().upgrade();
-        runUntil(() -> box.agent().upgrades() == 1);
-
-        box.isolate(FOR_GOOD);
-        box.uplink().cut(FOR_GOOD);
-
-        assertThat(runUntilShopLeaves(box)).isLessThan(4);
-        assertThat(serves(box)).isFalse();
-    }
-
-    @Test
     void upgradeAsWritesBeginToFailLeavesTheRideAlone() {
         open(6, 3, 1, RIDING);
         runFor(10);
@@ -261,7 +234,6 @@ class UpgradeInPlaceTest extends Incident {
                 saved.holdings(),
                 saved.seen(),
                 saved.complaint(),
-                null,
                 null,
                 null,
                 null,
