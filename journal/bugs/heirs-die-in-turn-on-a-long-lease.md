@@ -33,6 +33,9 @@ Simulated, on a lease of 20 s in a brown-out, as seconds from the owner's last b
 | The wardens, eight more writers of the roster and four heirs die | 5 of 24 miss with the first fix alone | None of 24, 31.8 to 54.6 |
 | The wardens cannot write the dead box's beat, and three heirs die | 12 of 24 miss with the first fix alone | None of 24, 38.7 to 55.2 |
 
+**The first version slowed a power cut.** `PowerCutTest.andSoIsAllOfIt` took 14.0 s where it had taken 10.8, and allows 12. Each part of the change was taken out in turn, at that test's one seed.
+It was back at 10.8 s without the opening as a slot is passed on, or without the 8 s for which it stays open. The rule for long leases now waits until no member is left that fell silent before this warden started.
+
 **Not built:** a second box that reads every late claim. It cannot know that the first has succeeded, and nor can a third, so every orphan would cost several reads. The heir's beat tells as much for nothing.
 
 **Cost.** On a lease of over 10 s, or under a throttle, an heir that falls silent within 30 s of inheriting costs each box a read of those slots, and their apps do not start early. A box that its witnesses miss does not count.

@@ -26,6 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TutorialIT {
     private static final String PROMPT = "$ ";
 
+    /** Any command shows such a line once it has taken a second. */
+    private static final Pattern PROGRESS = Pattern.compile("(?m)^.* \\[[#-]{30}] [\\d,]+/[\\d,]+\n");
+
     @TempDir
     Path dir;
 
@@ -54,7 +57,7 @@ class TutorialIT {
         Daemon reader = terminal("second", commands(second));
         await().atMost(Cluster.PATIENCE.multipliedBy(5))
                 .until(() -> !reader.process().isAlive());
-        assertThat(comparable(reader.log())).matches(output(second));
+        assertThat(comparable(PROGRESS.matcher(reader.log()).replaceAll(""))).matches(output(second));
         assertThat(up.terminate()).isZero();
     }
 

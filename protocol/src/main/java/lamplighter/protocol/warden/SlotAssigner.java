@@ -155,7 +155,12 @@ final class SlotAssigner {
                 .filter(member -> table.isSilent(member) && !table.fellSilentBeforeWeStarted(member))
                 .map(Member::number)
                 .collect(Collectors.toSet());
-        var late = new LateClaims(roster, next, silent, table.isLeaseLong(), table::isMissedByWitnesses, now);
+        // After a power cut the lease is long since all boxes are joining, and to open slots to them would only slow
+        // that down.
+        boolean isLeaseLong = table.isLeaseLong()
+                && table.dueMembers().stream().noneMatch(table::fellSilentBeforeWeStarted)
+                && next.members().stream().noneMatch(table::fellSilentBeforeWeStarted);
+        var late = new LateClaims(roster, next, silent, isLeaseLong, table::isMissedByWitnesses, now);
         // After a power cut, the first few boxes to be back would stand by for the whole fleet.
         int[] pairs = Standbys.changes(
                 next,
