@@ -10,7 +10,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Tests and tools](#tests-and-tools) | 0 | 0 | 37 |
 | [Volumes](#volumes) | 1 | 2 | 55 |
 | [The Java library and drivers](#the-java-library-and-drivers) | 0 | 0 | 42 |
-| [Witnesses and outages](#witnesses-and-outages) | 9 | 1 | 48 |
+| [Witnesses and outages](#witnesses-and-outages) | 10 | 1 | 47 |
 | [Upgrades and changes of bucket](#upgrades-and-changes-of-bucket) | 1 | 0 | 47 |
 | [Backups and damage](#backups-and-damage) | 2 | 7 | 103 |
 | [Images and containers](#images-and-containers) | 4 | 0 | 64 |
@@ -20,7 +20,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 | [Stores](#stores) | 1 | 3 | 23 |
 | [Stopping and isolating apps](#stopping-and-isolating-apps) | 3 | 4 | 56 |
 | [Placement and starts](#placement-and-starts) | 9 | 0 | 67 |
-| [Leases and failover](#leases-and-failover) | 12 | 2 | 70 |
+| [Leases and failover](#leases-and-failover) | 12 | 2 | 71 |
 
 ## Tests and tools
 
@@ -193,6 +193,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K24: a dead member whose beat was deleted stays over 27 s after an outage (open)](K24-deleted-beat-after-an-outage.md)
 - [K25: with `ride-out=on`, a box that is lost with all its witnesses stays dark (no fix can exist)](K25-box-lost-with-its-witnesses.md)
 - [K33: two gaps in a ride-out (open)](K33-gaps-in-a-ride-out.md)
+- [K96: a box has no witnesses while it is upgraded in place (open)](K96-box-has-no-witnesses-in-an-upgrade.md)
 
 **Limits**
 
@@ -243,7 +244,6 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [K61: a raise during a ride repeats a generation](K61-raise-during-a-ride-repeats-a-generation.md)
 - [K64: an outage during `cluster move` delays a seal](K64-outage-in-a-move-delays-a-seal.md)
 - [K73: with witnesses, a lost site overruns the throttle (fixed)](K73-witnessed-lost-site-overruns-the-throttle.md)
-- [K96: a box has no witnesses while it is upgraded in place (fixed in format 5)](K96-box-has-no-witnesses-in-an-upgrade.md)
 - [X9: the roster forgot a first heir that may still ride](X9-roster-forgets-a-riding-first-heir.md)
 - [X21: an edge's stall made every witnessed box beat, and a lost site sealed healthy ones](X21-stalled-edge-makes-every-box-beat.md)
 - [One slow handshake made the next short outage lapse a lease](one-slow-handshake-lapses-a-lease.md)
@@ -1026,6 +1026,7 @@ A *closed* one was fixed, went with its feature, became part of another, or was 
 - [A throttled warden sealed a dead box 2 s late (fixed, where an edge finds the box silent)](seal-is-late-in-a-storm-of-saves.md)
 - [An agent crashes if it must stop while an app waits to leave its slot (fixed)](seed-770100962-kill-meets-a-leaving-app.md)
 - [Writes that were seen vanished with their new folder](seen-writes-in-a-new-folder-vanish.md)
+- [A shrinking fleet holds back every app of a slot](shrinking-fleet-holds-back-a-whole-slot.md)
 - [A slow app's backlog took far longer than ten seconds](slow-backlog.md)
 - [One refusal kept an app's line narrow for good](stuck-room.md)
 - [The visitors who wait for an orphan kept it from starting](visitors-starve-the-start.md)
